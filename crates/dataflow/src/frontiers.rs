@@ -50,7 +50,9 @@ impl CircuitFrontiers {
                 Task::Op(Op::Closed(closings)) => {
                     vec![closings.iter().map(|it| it.frontier.clone()).enumerate().collect()]
                 }
-                _ if vertex.gated || operator.wake() == Wake::OnInput && !forgets => continue,
+                _ if vertex.gated || matches!(operator.wake(), Wake::OnInput | Wake::EveryMinute) && !forgets => {
+                    continue;
+                }
                 Task::Totals(_) => vec![Frontiers::union(&Vec::from_iter(&of_inputs()))],
                 Task::Facts(facts) => {
                     let table = facts.expiry.as_ref().and_then(|expiry| expiry.newest_of);

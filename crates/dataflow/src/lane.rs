@@ -103,6 +103,9 @@ impl Lane {
         }
         self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
+        let mut is_kept = vec![false; owned.len()];
+        keep.iter().for_each(|vnode| is_kept[vnode.index()] = owned[vnode.index()]);
+        self.circuit.cells.restart(layout.checkpoint, |vnode| is_kept[vnode.index()]);
         if keep.is_empty() {
             // A seat may now rest for good, while its process serves other teams.
             self.circuit = Circuit::default();
@@ -159,7 +162,8 @@ impl Lane {
             let narrowed = narrowed::read(&mut self.state, work.epoch);
             let stopped = self.left_out(&self.catalog);
             let is_torn = std::mem::take(&mut self.is_torn);
-            let spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
+            let mut spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
+            spares.cells = std::mem::take(&mut self.circuit.cells);
             self.circuit =
                 Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring(), spares)?;
             if self.circuit.narrowings != narrowed {
@@ -179,7 +183,8 @@ impl Lane {
         let watermarks_moved = previous.as_ref().is_none_or(|previous| previous.watermarks != work.watermarks);
         let before = previous.as_ref().map(|previous| previous.time);
         // Time stands still in the epochs that a fork skips.
-        let follows_time = self.circuit.follows_time() && before != Some(work.time)
+        let follows_time = self.circuit.follows_time(crate::circuit::is_new_minute(before, work.time))
+            && before != Some(work.time)
             || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time, &work.leaps));
         // No member knows whether another one's disk is full, or whether it has a backlog to work on.
         let may_purge = !self.circuit.purges.is_empty() || !self.circuit.backlogs.get_mut().is_empty();

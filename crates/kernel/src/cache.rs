@@ -11,14 +11,15 @@ use arrow::array::{ArrayRef, DictionaryArray};
 use arrow::datatypes::UInt32Type;
 use freshet_plan::Type;
 use freshet_rows::Codec;
+use freshet_rowstore::{decode, split, unread};
 
-use crate::columns::{decode, split, unread};
 use crate::interner::Interner;
 use crate::kernel::Plan;
 
 /// A column is coded for as long as it has no more values than this, and they have no more bytes.
 const DICTIONARY_VALUES_MAX: usize = 1024;
 const DICTIONARY_BYTES_MAX: usize = 64 * 1024;
+const UNKNOWN: u32 = u32::MAX;
 
 pub struct Cache {
     pub paths: Vec<Slots>,
@@ -46,6 +47,7 @@ pub struct Slots {
     columns: Vec<Option<(Dictionary, Vec<u16>)>>,
     /// For each of the path's children, the slot that each slot refers to.
     pub links: Vec<Vec<u32>>,
+    heavy_keys: Vec<u32>,
     /// Scratch space with a zero for each slot.
     positions: Vec<u32>,
 }
@@ -56,7 +58,7 @@ pub fn gather<T: Copy + Into<u32>>(items: &[T], positions: &[u32]) -> Vec<u32> {
     positions.iter().map(|position| items[*position as usize].into()).collect()
 }
 
-fn dictionary(positions: Vec<u32>, values: ArrayRef) -> DictionaryArray<UInt32Type> {
+pub fn dictionary(positions: Vec<u32>, values: ArrayRef) -> DictionaryArray<UInt32Type> {
     let len = values.len() as u32;
     assert!(positions.iter().fold(true, |all, position| all & (*position < len)));
     // SAFETY: that is all that Arrow would check, several times more slowly.
@@ -102,6 +104,7 @@ impl Slots {
             widest: 0,
             columns: (0..columns).map(|_| Some(Default::default())).collect(),
             links: vec![Vec::new(); children],
+            heavy_keys: Vec::new(),
             positions: Vec::new(),
         };
         this.slots(&[]);
@@ -144,6 +147,24 @@ impl Slots {
 
     pub fn key(&self, slot: u32) -> &[u8] {
         self.keys.get(slot)
+    }
+
+    /// The heavy key of each of these slots. `find` is asked once for each copy, since a key becomes heavy only in an edit.
+    pub fn heavy_keys(&mut self, slots: &[u32], find: impl Fn(&[u8]) -> u32) -> Vec<u32> {
+        self.heavy_keys.resize(self.rows.len(), UNKNOWN);
+        let mut keys = gather(&self.heavy_keys, slots);
+        for (key, slot) in keys.iter_mut().zip(slots).filter(|(key, _)| **key == UNKNOWN) {
+            let known = &mut self.heavy_keys[*slot as usize];
+            *key = if *known == UNKNOWN { find(self.keys.get(*slot)) } else { *known };
+            *known = *key;
+        }
+        keys
+    }
+
+    /// Forgets all keys. The dictionaries stay, and with them what readers have computed from those.
+    fn clear(&mut self) {
+        let columns = std::mem::replace(self, Self::new(0, self.links.len())).columns;
+        self.columns = columns.into_iter().map(|column| Some((column?.0, vec![0]))).collect();
     }
 
     pub fn row_bytes(&self, slot: u32) -> usize {
@@ -205,6 +226,18 @@ impl Cache {
         self.paths.iter().map(Slots::footprint).sum()
     }
 
+    /// If it is larger than this, it forgets the keys of its largest path, and of the paths that lead there.
+    pub fn trim(&mut self, plan: &Plan, bytes_max: usize) {
+        if self.footprint() > bytes_max {
+            let largest = (0..self.paths.len()).max_by_key(|path| self.paths[*path].footprint());
+            std::iter::successors(largest, |path| plan.shape.paths[*path].parent)
+                .for_each(|path| self.paths[path].clear());
+            if self.footprint() > bytes_max {
+                *self = Self::new(plan);
+            }
+        }
+    }
+
     /// The slots that `len` facts or copies refer to on a path. `fields` must have the columns of its key.
     pub fn referred_slots(&mut self, plan: &Plan, path: usize, fields: &[Vec<&[u8]>], len: usize) -> Vec<u32> {
         let (key, slots) = (&plan.keys[path], &mut self.paths[path]);
@@ -253,6 +286,7 @@ impl Cache {
             place.end = place.start + row.len();
             own.bytes[place.clone()].copy_from_slice(row);
             own.is_filled[slot as usize] = true;
+            own.heavy_keys.get_mut(slot as usize).into_iter().for_each(|key| *key = UNKNOWN);
             own.widest = own.widest.max(row.len());
         }
     }

@@ -7,9 +7,9 @@ use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, R
 use freshet_plan::{NodeId, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint, vnode_of};
+use freshet_rowstore::decode;
 use freshet_state::{Index, Key, Map};
 
-use crate::columns::decode;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, Messages, Request, Update, tag};
 use crate::registry::{PathId, PlanChange, adapt, register};
@@ -192,7 +192,7 @@ impl Dimension {
         let Lookup { output, position, path, children } = lookup;
         while !events.is_empty() {
             let size = |event: &Event| event.old.len() + event.new.len();
-            let events = crate::columns::take_batch(&mut events, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
+            let events = crate::batches::take_batch(&mut events, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
             // Only the versions that exist are decoded.
             let mut versions = Vec::with_capacity(events.len());
             let mut place = |row| (!<[u8]>::is_empty(row)).then(|| (versions.len(), versions.push(row)).0);

@@ -8,20 +8,23 @@ use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
 use freshet_plan::{Type, Value};
 use freshet_protocol::{VNODES, Vnode};
-use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, Rows, array_of, key_hash, varint, vnode_of};
-use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Pages, StoredRow};
+use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, array_of, key_hash, varint, vnode_of};
+use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Blocks, Rows, StoredRow, decode};
 use freshet_state::{Key, Map, Tables};
 
-use crate::columns::{decode, take_batch};
+use crate::batches::take_batch;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Messages, Request, tag};
 use crate::registry::{PlanChange, adapt, register};
 use crate::shape::Shape;
 use crate::shards::slot;
+use crate::store::Store;
 
 /// A thread goes on to another shard once its appended facts take this much. A larger shard would need fewer copies of
 /// dimension rows, but a shard is moved and recovered as a whole.
 const SHARD_BYTES: u64 = 16 << 20;
+/// About what a fact's entries in the indexes take.
+const INDEXED_FACT_BYTES: usize = 16;
 /// How many shards there are for facts that may be retracted. State depends on it.
 const HASHED_SHARDS: u64 = 256;
 /// Appended facts that no key places are dealt to the workers in runs of so many.
@@ -77,11 +80,6 @@ impl Fill {
     }
 }
 
-/// About what facts take, with their entries in the indexes.
-fn weight(rows: &[StoredRow]) -> u64 {
-    rows.iter().map(|row| row.bytes.len() as u64 + 8).sum()
-}
-
 /// What some facts mean for their shards' references.
 #[derive(Clone, Copy)]
 enum References {
@@ -123,7 +121,7 @@ impl Facts {
         }
     }
 
-    fn send_changes(&self, identity: &[usize], batch: &Batch, rows: &Rows, outbox: &mut Outbox) {
+    fn send_changes(&self, identity: &[usize], batch: &Batch, rows: &freshet_rows::Rows, outbox: &mut Outbox) {
         let types: Vec<Type> = identity.iter().map(|column| self.shape.fact_types[*column]).collect();
         let columns: Vec<ArrayRef> = identity.iter().map(|column| batch.columns[*column].clone()).collect();
         let (identities, mut record) = (Codec::rows(&types).encode(&columns, batch.len()), Vec::new());
@@ -137,7 +135,7 @@ impl Facts {
         }
     }
 
-    fn send_appended(&mut self, batch: &Batch, rows: &Rows, outbox: &mut Outbox) {
+    fn send_appended(&mut self, batch: &Batch, rows: &freshet_rows::Rows, outbox: &mut Outbox) {
         let mut vnodes = vec![outbox.local_vnode(); batch.len()];
         let keyed = self.shape.roots().filter(|path| self.shape.paths[*path].window.is_none());
         if self.batches.is_multiple_of(16) {
@@ -180,20 +178,20 @@ impl Facts {
         &self,
         tables: Tables,
         paths: impl Iterator<Item = usize> + Clone,
-        (shards, rows): (&[Vnode], &[StoredRow]),
+        (shards, rows): (&[Vnode], &Rows),
         references: References,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
         let is_wanted = |column| paths.clone().any(|path| self.keys[path].columns.contains(&column));
-        let columns = decode(&self.shape.fact_types, rows.iter().map(|row| row.bytes).collect(), is_wanted);
+        let columns = rows.columns(&self.shape.fact_types, is_wanted);
         for path in paths.clone() {
             let distinct = self.keys[path].distinct(&columns, shards);
             let mut of_key = vec![None; distinct.shards.len()];
             match references {
                 References::OfEachFact => {
-                    for (key, row) in distinct.of_row.iter().zip(rows) {
+                    for (key, count) in distinct.of_row.iter().zip(rows.counts()) {
                         let sum = &mut of_key[*key as usize];
-                        *sum = Some(counts::add(sum.unwrap_or(0), row.count)).filter(|sum| *sum != 0);
+                        *sum = Some(counts::add(sum.unwrap_or(0), count)).filter(|sum| *sum != 0);
                     }
                 }
                 References::OfBlock(count) => of_key.fill(Some(count)),
@@ -219,13 +217,14 @@ impl Facts {
 
     /// Requests the rows of new paths for a shard's facts. The kernel has stored those of all earlier epochs, and no others.
     fn adapt(&self, tables: Tables, shard: Vnode, change: &PlanChange, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (new, pages) = (self.shape.roots().filter(|path| change.is_new[*path]), Pages(tables.map(slot::PAGES)));
+        let new = self.shape.roots().filter(|path| change.is_new[*path]);
         if new.clone().next().is_none() {
             return Ok(());
         }
-        for part in pages.all(shard, self.identity.is_none()) {
-            let rows: Vec<StoredRow> = pages.rows(shard, &part).into_iter().map(|(_, row)| row).collect();
-            out.has_read(rows.len(), weight(&rows) as usize);
+        let store = Store::open(tables, self.identity.is_none());
+        for part in store.parts(shard) {
+            let (_, rows) = store.part(shard, &part);
+            out.has_read(rows.len(), rows.bytes());
             self.request(tables, new.clone(), (&vec![shard; rows.len()], &rows), self.references(), out)?;
         }
         Ok(())
@@ -248,7 +247,7 @@ impl Facts {
         while !rest.is_empty() {
             let changes = take_batch(&mut rest, BLOCK_ROWS_MAX, BATCH_BYTES_MAX, |change| change.row.bytes.len());
             let (shards, rows): (Vec<_>, Vec<_>) = changes.iter().map(|change| (change.shard, change.row)).unzip();
-            self.request(tables, self.shape.roots(), (&shards, &rows), References::OfEachFact, out)?;
+            self.request(tables, self.shape.roots(), (&shards, &Rows::Plain(rows)), References::OfEachFact, out)?;
             for changes in changes.chunk_by(|a, b| a.shard == b.shard) {
                 messages.add(changes[0].shard, out, |bytes| {
                     bytes.push(tag::CHANGES);
@@ -270,7 +269,12 @@ impl Facts {
         Vnode::all().filter(|vnode| tables.owns(*vnode)).min_by_key(rank).expect("records came for an owned vnode")
     }
 
-    fn append(&mut self, tables: Tables, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+    fn append(
+        &mut self,
+        &Context { tables, time, .. }: &Context,
+        records: &[Record],
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
         let mut rows = Vec::with_capacity(records.len());
         for &Record { mut bytes, .. } in records {
             rows.push(StoredRow { count: varint::take_signed(&mut bytes).expect("a fact has a count"), bytes });
@@ -293,19 +297,21 @@ impl Facts {
         let (mut fills, mut messages, mut start) = (tables.map(slot::FILLS), Messages::new(0, Audience::Kernel), 0);
         while start < rows.len() {
             let shard = self.open.unwrap_or_else(|| self.choose_shard(tables, &fills));
-            let (before, mut len) = (Fill::of(&fills, shard), 0);
+            let (before, mut len, mut weight) = (Fill::of(&fills, shard), 0, 0);
             messages.add(shard, out, |bytes| {
                 bytes.push(tag::BLOCK);
-                len = Block::write(before.blocks, &rows[start..], bytes);
+                let first_byte = bytes.len();
+                len = Block::write(before.blocks, time, &self.shape.fact_types, &rows[start..], bytes);
+                weight = (bytes.len() - first_byte + len * INDEXED_FACT_BYTES) as u64;
             })?;
-            let block = &rows[start..start + len];
+            let block = &Rows::Plain(rows[start..start + len].to_vec());
             start += len;
             self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(), out)?;
             if let Some(last) = terms.get(start - 1) {
-                let entry = [last.to_be_bytes(), before.blocks.to_be_bytes()];
+                let entry = [*last, before.blocks, weight].map(u64::to_be_bytes);
                 tables.index(slot::EXPIRING).append(Key::new(shard, &[]), entry.as_flattened(), 1);
             }
-            let after = Fill { blocks: before.blocks + 1, bytes: before.bytes + weight(block) };
+            let after = Fill { blocks: before.blocks + 1, bytes: before.bytes + weight };
             after.store(&mut fills, shard);
             self.open = Some(shard).filter(|_| after.bytes / SHARD_BYTES == before.bytes / SHARD_BYTES);
         }
@@ -323,20 +329,19 @@ impl Facts {
     fn forget_expired(&self, context: &Context, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (tables, horizon) = (context.tables, self.horizon(context).to_be_bytes());
         let (mut expiring, mut fills) = (tables.index(slot::EXPIRING), tables.map(slot::FILLS));
-        let (pages, mut messages) = (Pages(tables.map(slot::PAGES)), Messages::new(0, Audience::Kernel));
+        let (blocks, mut messages) = (Blocks(tables.map(slot::PAGES)), Messages::new(0, Audience::Kernel));
         for shard in expiring.vnodes() {
             let key = Key::new(shard, &[]);
             let due = expiring.rows(key).iter().map(|(entry, _)| entry).take_while(|entry| entry[..8] < horizon[..]);
             for entry in due.map(<[u8]>::to_vec).collect::<Vec<_>>() {
-                let block = u64::from_be_bytes(*entry.last_chunk().expect("an entry ends with its block"));
-                let rows = pages.rows(shard, &pages.of_block(shard, block));
-                let rows: Vec<StoredRow> = rows.into_iter().map(|(_, row)| row).collect();
+                let [block, weight] = [1, 2].map(|at| u64::from_be_bytes(entry.as_chunks().0[at]));
+                let (_, rows) = blocks.rows(shard, block);
                 if rows.is_empty() {
                     // The kernel has not come to the epoch that stores it.
                     continue;
                 }
-                out.has_read(rows.len(), weight(&rows) as usize);
-                let facts = (&vec![shard; rows.len()][..], &rows[..]);
+                out.has_read(rows.len(), rows.bytes());
+                let facts = (&vec![shard; rows.len()][..], &rows);
                 self.request(tables, self.shape.roots(), facts, References::OfBlock(-1), out)?;
                 messages.add(shard, out, |bytes| {
                     bytes.push(tag::FORGET);
@@ -344,7 +349,7 @@ impl Facts {
                 })?;
                 expiring.discard(key, &entry, 1);
                 let fill = Fill::of(&fills, shard);
-                Fill { bytes: fill.bytes - weight(&rows), ..fill }.store(&mut fills, shard);
+                Fill { bytes: fill.bytes - weight, ..fill }.store(&mut fills, shard);
                 if !out.has_fuel() {
                     // The rest can wait for a later call.
                     return messages.flush(out);
@@ -379,7 +384,7 @@ impl Operator for Facts {
         if self.expiry.is_some() {
             self.forget_expired(context, out)?;
         }
-        self.append(context.tables, records, out)
+        self.append(context, records, out)
     }
 
     fn division(&self) -> Division {

@@ -7,10 +7,10 @@ use arrow::compute::take;
 use freshet_operators::{Emit, OverBudget, counts};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec};
-use freshet_rowstore::StoredRow;
+use freshet_rowstore::{FieldBuffer, Rows, unread};
 
 use crate::cache::{Cache, gather};
-use crate::columns::{split, unread};
+use crate::cells::ShareId;
 use crate::keys::StoredKeys;
 use crate::readers::{ReaderSets, Readers};
 use crate::shards::{Shards, copies_of};
@@ -20,7 +20,7 @@ const JOINED_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
 
 /// Facts that are joined together.
 pub struct Chunk<'a> {
-    pub facts: &'a [StoredRow<'a>],
+    pub facts: &'a Rows<'a>,
     /// Of each fact.
     pub shards: &'a [Vnode],
     /// For each row of the output, the position of its fact, and that of its readers among the `sets`.
@@ -36,6 +36,8 @@ pub struct Edited<'a> {
     pub path: usize,
     /// For each set of readers, the copy that its rows are joined to. The even ones are old, and their rows are retracted.
     pub versions: &'a [&'a [u8]],
+    /// For each two sets, the share of their facts. A window has none.
+    pub shares: &'a [ShareId],
 }
 
 impl Shards<'_> {
@@ -45,9 +47,7 @@ impl Shards<'_> {
             return Ok(());
         }
         let cache = &mut *self.cache.borrow_mut();
-        if cache.footprint() > self.cache_bytes_max {
-            *cache = Cache::new(self.plan);
-        }
+        cache.trim(self.plan, self.cache_bytes_max);
         let used_sets = chunk.sets.used(&chunk.concerns);
         let concerned = chunk.sets.union(used_sets.iter().copied());
         // The edited path's copies are known without the paths that lead to it.
@@ -58,11 +58,14 @@ impl Shards<'_> {
         }
 
         let roots = shape.roots().filter(|path| is_needed[*path] && !is_edited(*path));
+        // Packed facts yield a column directly, unless it is to be coded.
+        let is_plain = matches!(chunk.facts, Rows::Plain(_));
         let is_wanted = |column: usize| {
-            interests.facts.columns[column].overlaps(&concerned)
+            interests.facts.columns[column].overlaps(&concerned) && (is_plain || cache.facts[column].is_some())
                 || roots.clone().any(|path| self.plan.keys[path].columns.contains(&column))
         };
-        let fields = split(&shape.fact_types, chunk.facts.iter().map(|fact| fact.bytes).collect(), is_wanted);
+        let mut buffer = FieldBuffer::default();
+        let fields = chunk.facts.fields(&shape.fact_types, is_wanted, &mut buffer);
         let (mut columns, mut slots) = (vec![unread(len); shape.width], vec![Vec::new(); shape.paths.len()]);
         for (at, path) in shape.paths.iter().enumerate().filter(|(at, _)| is_needed[*at]) {
             slots[at] = match (chunk.edited, path.parent) {
@@ -86,11 +89,13 @@ impl Shards<'_> {
         self.add_own_columns(cache, chunk, fields, &concerned, &mut columns);
         columns.extend(chunk.sets.columns(&chunk.concerns, &used_sets, interests.readers));
 
+        let fact_counts = chunk.facts.counts();
         let count = |(fact, set): (&u32, &u32)| {
             let is_retracted = chunk.edited.is_some() && set % 2 == 0;
-            counts::multiply(chunk.facts[*fact as usize].count, if is_retracted { -1 } else { 1 })
+            counts::multiply(fact_counts[*fact as usize], if is_retracted { -1 } else { 1 })
         };
         let joined = Batch::new(columns, chunk.picks.iter().zip(&chunk.concerns).map(count).collect::<Vec<i64>>());
+        self.cells.borrow_mut().add(chunk, &joined, cache, &slots);
         emit(joined, cache, &slots, out)
     }
 
@@ -119,7 +124,8 @@ impl Shards<'_> {
         concerned: &Readers,
         columns: &mut [ArrayRef],
     ) {
-        let picks = arrow::array::UInt32Array::from(chunk.picks.clone());
+        let takes_all = chunk.picks.iter().copied().eq(0..chunk.facts.len() as u32);
+        let picks = (!takes_all).then(|| arrow::array::UInt32Array::from(chunk.picks.clone()));
         for (at, mut fields) in fields.into_iter().enumerate() {
             if !self.plan.interests.facts.columns[at].overlaps(concerned) {
                 continue;
@@ -129,7 +135,11 @@ impl Shards<'_> {
                 Some((codes, dictionary)) => dictionary.column(ty, gather(&codes, &chunk.picks)),
                 None => {
                     *dictionary = None;
-                    take(&Codec::rows(&[ty]).take_columns(&mut fields)[0], &picks, None).expect("a bounded chunk")
+                    let column = match fields.is_empty() {
+                        true => chunk.facts.columns(&self.plan.shape.fact_types, |column| column == at).swap_remove(at),
+                        false => Codec::rows(&[ty]).take_columns(&mut fields).remove(0),
+                    };
+                    picks.as_ref().map(|picks| take(&column, picks, None).expect("a bounded chunk")).unwrap_or(column)
                 }
             };
         }

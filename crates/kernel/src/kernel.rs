@@ -3,18 +3,22 @@
 use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
-use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
+use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
 use freshet_protocol::Vnode;
+use freshet_protocol::step::Fuel;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
-use freshet_rowstore::{Block, Presence, RowId, StoredRow};
+use freshet_rowstore::{Block, Presence, RowId, Rows, StoredRow};
 
+use crate::batches::take_batch;
 use crate::cache::Cache;
-use crate::columns::{decode, take_batch};
+use crate::cells::Shelf;
+use crate::erasure::Erasure;
 use crate::join::Chunk;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Update, tag};
 use crate::readers::ReaderSets;
 use crate::registry::{PlanChange, adapt, register};
+use crate::replay::{Limits, Pace};
 use crate::shape::Shape;
 use crate::shards::{Shards, slot};
 use crate::watch::Interests;
@@ -25,12 +29,16 @@ const REPLAYED_BYTES_MAX: u64 = 32 << 20;
 const EDITS_MAX: usize = 4 * BATCH_ROWS_MAX;
 /// Changes of retractable facts are joined together up to about this size.
 const CHANGED_BYTES_MAX: usize = 1 << 20;
+/// About what is read from disk for one fact, if the others of its page are not replayed.
+const SPILLED_FACT_BYTES: usize = 4096;
 
 pub struct Kernel {
     plan: Plan,
     /// For each path, its number in the state. It is known from the first call on.
     numbers: Option<Vec<u64>>,
     cache: RefCell<Cache>,
+    cells: Shelf,
+    erasure: Option<Erasure>,
 }
 
 /// All that a kernel knows without its state.
@@ -40,24 +48,24 @@ pub struct Plan {
     /// For each path its key, and its term if it is a window.
     pub keys: Vec<KeyProgram>,
     pub terms: Vec<Option<KeyProgram>>,
-    append_only: bool,
+    pub append_only: bool,
 }
 
 impl Plan {
     /// Decodes what the indexes of these paths need of some facts.
-    fn decode(&self, rows: &[StoredRow], paths: &[usize]) -> Vec<ArrayRef> {
+    fn decode(&self, rows: &Rows, paths: &[usize]) -> Vec<ArrayRef> {
         let indexed = paths.iter().map(|path| self.terms[*path].as_ref().unwrap_or(&self.keys[*path]));
         let is_wanted = |column: usize| indexed.clone().any(|key| key.columns.contains(&column));
-        decode(&self.shape.fact_types, rows.iter().map(|row| row.bytes).collect(), is_wanted)
+        rows.columns(&self.shape.fact_types, is_wanted)
     }
 }
 
 impl Kernel {
-    pub fn new(shape: Shape, interests: Interests, append_only: bool) -> Self {
+    pub fn new(shape: Shape, interests: Interests, cells: Shelf, erasure: Option<Erasure>, append_only: bool) -> Self {
         let term = |term| KeyProgram::new(std::slice::from_ref(term));
         let terms = shape.paths.iter().map(|path| path.window.as_ref().map(term)).collect();
         let plan = Plan { keys: shape.key_programs(), shape, interests, terms, append_only };
-        Self { cache: Cache::new(&plan).into(), plan, numbers: None }
+        Self { cache: Cache::new(&plan).into(), cells, erasure, plan, numbers: None }
     }
 }
 
@@ -81,8 +89,8 @@ impl Shards<'_> {
         }
         let new: Vec<usize> = self.plan.shape.roots().filter(|path| change.is_new[*path]).collect();
         if !new.is_empty() {
-            for pages in self.pages.all(shard, self.plan.append_only) {
-                self.index_stored(&new, shard, &pages, 1, out)?;
+            for part in self.facts.parts(shard) {
+                self.index_stored(&new, shard, &part, 1, out)?;
             }
         }
         for (child, path) in self.plan.shape.paths.iter().enumerate().filter(|(at, _)| change.is_new[*at]) {
@@ -113,17 +121,17 @@ impl Shards<'_> {
         out.work(&[])
     }
 
-    /// Adds the facts of some pages to the indexes of these paths, or removes those of a block if `sign` is -1.
+    /// Adds the facts of a [part](crate::store::Store::parts) to the indexes of these paths, or removes those of a block if `sign` is -1.
     fn index_stored(
         &mut self,
         paths: &[usize],
         shard: Vnode,
-        pages: &[u64],
+        part: &[u64],
         sign: i64,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
-        let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = self.pages.rows(shard, pages).into_iter().unzip();
-        out.has_read(rows.len(), rows.iter().map(|row| row.bytes.len()).sum());
+        let (ids, rows) = self.facts.part(shard, part);
+        out.has_read(rows.len(), rows.bytes());
         let columns = self.plan.decode(&rows, paths);
         for &path in paths {
             if self.plan.append_only {
@@ -136,10 +144,10 @@ impl Shards<'_> {
     }
 
     fn append(&mut self, shard: Vnode, block: Block, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (ids, rows): (Vec<RowId>, Vec<StoredRow>) = block.rows().unzip();
+        let (ids, rows) = block.rows();
         let roots: Vec<usize> = self.plan.shape.roots().collect();
         let columns = self.plan.decode(&rows, &roots);
-        self.pages.append(shard, block);
+        self.facts.blocks().append(shard, block);
         roots.iter().for_each(|path| self.index_block(*path, shard, &ids, &columns, 1));
         let (shards, concerns, picks) =
             (&vec![shard; rows.len()], vec![0; rows.len()], (0..rows.len() as u32).collect());
@@ -150,11 +158,13 @@ impl Shards<'_> {
     fn change(&mut self, changes: &[FactChange], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (shards, rows): (Vec<Vnode>, Vec<StoredRow>) = changes.iter().map(|it| (it.shard, it.row)).unzip();
         let (roots, interests) = (Vec::from_iter(self.plan.shape.roots()), &self.plan.interests);
+        let rows = Rows::Plain(rows);
         let (columns, mut stored) = (self.plan.decode(&rows, &roots), Vec::with_capacity(changes.len()));
-        for changes in changes.chunks(self.pages.0.prefetch_keys()) {
-            self.pages.prefetch(changes.iter().map(|change| (change.shard, change.hash)));
+        let pages = self.facts.pages();
+        for changes in changes.chunks(pages.0.prefetch_keys()) {
+            pages.prefetch(changes.iter().map(|change| (change.shard, change.hash)));
             for &FactChange { shard, hash, row } in changes {
-                let (id, presence) = self.pages.add(shard, hash, row).unwrap_or_else(|| counts::overflow());
+                let (id, presence) = pages.add(shard, hash, row).unwrap_or_else(|| counts::overflow());
                 stored.push((shard, id, presence));
             }
         }
@@ -166,8 +176,8 @@ impl Shards<'_> {
             (old.shard, old.hash) == (new.shard, new.hash) && new.row.count > 0 && old.row.count == -new.row.count
         };
         let updated: Vec<usize> = (0..changes.len() - 1).filter(is_update).flat_map(|old| [old, old + 1]).collect();
-        let versions: Vec<&[u8]> = updated.iter().map(|at| rows[*at].bytes).collect();
-        let mut sets = interests.facts.concerned(&self.plan.shape.fact_types, &versions);
+        let versions: Vec<&[u8]> = updated.iter().map(|at| changes[*at].row.bytes).collect();
+        let mut sets = interests.facts.concerned(&self.plan.shape.fact_types, &versions).sets;
         let mut of_fact = vec![sets.len() as u32; rows.len()];
         sets.push(&interests.running);
         updated.iter().zip(0..).for_each(|(at, set)| of_fact[*at] = set);
@@ -178,9 +188,8 @@ impl Shards<'_> {
 
     /// No reader wants the block's facts any more, so they go without a word.
     fn forget(&mut self, shard: Vnode, block: u64, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let pages = self.pages.of_block(shard, block);
-        self.index_stored(&Vec::from_iter(self.plan.shape.roots()), shard, &pages, -1, out)?;
-        self.pages.remove(shard, &pages);
+        self.index_stored(&Vec::from_iter(self.plan.shape.roots()), shard, &[block], -1, out)?;
+        self.facts.blocks().remove(shard, block);
         Ok(())
     }
 
@@ -194,12 +203,50 @@ impl Shards<'_> {
         from: RowId,
         out: &mut dyn Emit,
     ) -> Result<usize, OverBudget> {
-        let Some((shard, next)) = self.edit(path, &updates(records), from, out)? else { return Ok(records.len()) };
+        let Some((shard, next)) = self.edit(path, &updates(records), Pace::InSteps(from), out)? else {
+            return Ok(records.len());
+        };
         let mut begun = Vec::new();
         varint::put(&mut begun, next.0);
         records.iter().filter(|it| it.vnode == shard).for_each(|record| varint::put_bytes(&mut begun, record.bytes));
         out.defer(shard, &[&Update::head(tag::CURSOR, path), &begun]);
         Ok(records.partition_point(|record| record.vnode <= shard))
+    }
+
+    /// Applies those of a path's edits that are of heavy keys, each key's in all shards at once, for as long as there is fuel.
+    /// Returns the other edits.
+    fn edit_heavy<'r>(
+        &mut self,
+        path: usize,
+        records: &[Record<'r>],
+        limits: Limits,
+        out: &mut dyn Emit,
+    ) -> Result<Vec<Record<'r>>, OverBudget> {
+        let (edits, mut is_done) = (updates(records), vec![false; records.len()]);
+        let keys = edits.iter().map(|edit| self.cells.borrow().heavy[path].key(edit.key));
+        let mut heavy: Vec<(u32, usize)> = keys.zip(0..).filter(|(key, _)| *key != 0).collect();
+        heavy.sort_unstable();
+        let by_key = Vec::from_iter(heavy.chunk_by(|a, b| a.0 == b.0));
+        let mut batches = Vec::from_iter(by_key.chunks(BATCH_ROWS_MAX));
+        while let Some(batch) = batches.pop().filter(|_| out.has_fuel()) {
+            let mut positions = Vec::from_iter(batch.iter().copied().flatten().map(|(_, at)| *at));
+            positions.sort_unstable();
+            let own = Vec::from_iter(positions.iter().map(|at| edits[*at]));
+            if self.edit(path, &own, Pace::AtOnce(limits), out)?.is_none() {
+                positions.into_iter().for_each(|at| is_done[at] = true);
+            } else if batch.len() > 1 {
+                batches.extend(batch.chunks(batch.len().div_ceil(4)));
+            }
+            out.work(&[])?;
+        }
+        Ok(records.iter().zip(is_done).filter(|(_, is_done)| !is_done).map(|(record, _)| *record).collect())
+    }
+
+    /// What fits into a step with this much fuel.
+    fn limits(&self, fuel: Fuel) -> Limits {
+        let fact_bytes = self.cells.borrow().fact_bytes.max(if self.have_spilled { SPILLED_FACT_BYTES } else { 1 });
+        let facts = fuel.rows.min(fuel.bytes / fact_bytes as u64);
+        Limits { facts: facts as usize, records: fuel.rows as usize }
     }
 
     /// Works on some of the first of these messages, which are all of one phase. Returns how many.
@@ -227,7 +274,7 @@ impl Shards<'_> {
                 let (mut len, mut fact_bytes) = (0, 0);
                 for of_shard in records.chunk_by(|a, b| a.vnode == b.vnode) {
                     if fact_bytes < REPLAYED_BYTES_MAX {
-                        fact_bytes += self.pages.0.size(of_shard[0].vnode);
+                        fact_bytes += self.facts.size(of_shard[0].vnode);
                         len += of_shard.len();
                     }
                 }
@@ -259,8 +306,10 @@ impl Operator for Kernel {
             // A shard without facts has no copies either.
             (self.numbers, due) = (Some(numbers), Some((change, context.tables.map(slot::PAGES).vnodes())));
         }
+        let mut cells = RefCell::new(self.cells.take().expect("no step follows one that was given up"));
+        cells.get_mut().begin_step(context.tables.step(), context.tables.oldest());
         let numbers = self.numbers.as_deref().unwrap_or_default();
-        let mut shards = Shards::open(&self.plan, numbers, &self.cache, context.tables);
+        let mut shards = Shards::open(&self.plan, numbers, (&self.cache, &cells), context.tables);
         let records = adapt(due, records, out, |shard, change, out| shards.adapt(shard, change, out))?;
         records.sort_by_cached_key(|record| {
             let (tag, path) = phase(record);
@@ -268,24 +317,48 @@ impl Operator for Kernel {
             let rank = if tag == tag::CURSOR { tag::EDIT } else { tag };
             u64::from(rank) << 48 | (path as u64) << 32 | u64::from(tag) << 16 | u64::from(record.vnode.0)
         });
-        let mut has_fuel = true;
+        let (mut has_fuel, fuel) = (true, out.fuel());
         for mut rest in records.chunk_by(|a, b| phase(a) == phase(b)) {
+            let others;
+            if let (tag::EDIT, path) = phase(&rest[0])
+                && has_fuel
+                && cells.borrow().heavy[path].has_any()
+            {
+                others = shards.edit_heavy(path, rest, shards.limits(fuel), out)?;
+                has_fuel = others.len() == rest.len() || out.has_fuel();
+                rest = &others;
+            }
             while has_fuel && !rest.is_empty() {
+                if let Some(erasure) = self.erasure.as_mut().filter(|_| rest[0].bytes[0] == tag::BLOCK) {
+                    erasure.note_appended(context, rest[0].vnode, Block::read(&rest[0].bytes[1..]));
+                }
                 rest = &rest[shards.work(rest, out)?..];
                 out.work(&[])?;
                 has_fuel = out.has_fuel();
             }
             rest.iter().for_each(|record| out.defer(record.vnode, &[record.bytes]));
         }
-        // Until a later step, some shards are ahead of others, and their copies differ.
-        if !records.is_empty() && out.has_backlog() || self.cache.borrow().footprint() > shards.cache_bytes_max {
-            self.cache.replace(Cache::new(&self.plan));
+        if let Some(erasure) = self.erasure.as_mut().filter(|_| !out.has_backlog()) {
+            erasure.advance(context, (shards.facts.blocks(), &self.plan.shape.fact_types), !records.is_empty(), out)?;
         }
-        context.tables.hold_cache(self.cache.borrow().footprint());
+        let cache_bytes_max = shards.cache_bytes_max;
+        drop(shards);
+        let (cache, mut cells) = (self.cache.get_mut(), cells.into_inner());
+        // Until a later step, some shards are ahead of others, and their copies differ.
+        if cells.end_step() || !records.is_empty() && out.has_backlog() {
+            *cache = Cache::new(&self.plan);
+        }
+        cache.trim(&self.plan, cache_bytes_max);
+        context.tables.hold_cache(cache.footprint() + cells.footprint());
+        self.cells.put(cells);
         Ok(())
     }
 
     fn division(&self) -> Division {
         Division::ByVnode
+    }
+
+    fn wake(&self) -> Wake {
+        if self.erasure.as_ref().is_some_and(Erasure::has_work) { Wake::EveryMinute } else { Wake::OnInput }
     }
 }

@@ -10,10 +10,9 @@ use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use freshet_plan::{Expr, ExprKind, Function, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{Codec, Distinct, Rows, varint};
+use freshet_rowstore::unread;
 use freshet_scalar::Program;
 use freshet_state::Key;
-
-use crate::columns::unread;
 
 pub struct KeyProgram {
     programs: Vec<Program>,

@@ -3,9 +3,11 @@
 //! All their state is in ordinary tables, so they know nothing of rollback, moves, checkpoints or spilling. Start at
 //! `kernel`, which takes the shards through an epoch.
 
+mod batches;
 mod cache;
-mod columns;
+mod cells;
 mod dimension;
+mod erasure;
 mod facts;
 mod interner;
 mod join;
@@ -17,14 +19,18 @@ mod registry;
 mod replay;
 mod shape;
 mod shards;
+mod store;
 mod watch;
 mod window;
 
 use std::collections::BTreeMap;
 
 use freshet_operators::{Built, Input};
-use freshet_plan::{Graph, NodeId, Stream, Task};
+use freshet_plan::{Catalog, Graph, NodeId, Stream, Task};
 
+pub use crate::cells::KeptCells;
+use crate::cells::{Cells, WithRollups};
+use crate::erasure::Erasure;
 use crate::readers::Member;
 use crate::shape::Shape;
 use crate::watch::Interests;
@@ -32,18 +38,25 @@ use crate::watch::Interests;
 /// The kernels of a graph, each with its readers.
 pub struct Kernels<'a> {
     graph: &'a Graph,
+    catalog: &'a Catalog,
     kernels: BTreeMap<NodeId, (Shape, Vec<Member<'a>>)>,
     /// For each [`Task::Facts`] that has been built, whether its input is append-only.
     append_only: BTreeMap<NodeId, bool>,
+    /// Those of the thread's last circuit, and those of the kernels that have been built.
+    former_cells: KeptCells,
+    pub cells: KeptCells,
 }
 
 impl<'a> Kernels<'a> {
-    pub fn of(graph: &'a Graph) -> Self {
+    pub fn of(graph: &'a Graph, catalog: &'a Catalog, former_cells: KeptCells) -> Self {
         let shaped = |(id, members): (NodeId, Vec<Member<'a>>)| (id, (Shape::of(graph, id, &members), members));
         Self {
             graph,
+            catalog,
             kernels: readers::by_kernel(graph).into_iter().map(shaped).collect(),
             append_only: BTreeMap::new(),
+            former_cells,
+            cells: KeptCells::default(),
         }
     }
 
@@ -62,10 +75,53 @@ impl<'a> Kernels<'a> {
             Task::Kernel(_) => {
                 let (shape, members) = &self.kernels[&id];
                 let interests = Interests::new(members, shape, is_read);
-                Box::new(kernel::Kernel::new(shape.clone(), interests, self.append_only[&shape.facts]))
+                let readers =
+                    members.iter().map(|it| (self.graph.nodes[&it.stream.node].clone(), it.stream.output as usize));
+                let cells = Cells::new(readers, &interests.running, shape, self.catalog.strategy);
+                let cells = self.cells.add(shape.facts, cells, &mut self.former_cells);
+                Box::new(kernel::Kernel::new(
+                    shape.clone(),
+                    interests,
+                    cells,
+                    self.erasure(shape, members),
+                    self.append_only[&shape.facts],
+                ))
             }
             _ => return None,
         }))
+    }
+
+    /// `None` unless the facts are of a table that had a retention when they were planned.
+    fn erasure(&self, shape: &Shape, members: &[Member]) -> Option<Erasure> {
+        let Task::Facts(facts) = &self.graph.nodes[&shape.facts].task else { return None };
+        let retained = facts.retained.as_ref().filter(|_| self.append_only[&shape.facts])?;
+        let keys = shape.roots().flat_map(|path| shape.paths[path].key.iter().chain(&shape.paths[path].window));
+        let read = members.iter().flat_map(Member::exprs).chain(keys).chain(facts.expiry.iter().map(|it| &it.term));
+        let mut is_kept = vec![false; shape.width];
+        read.for_each(|expr| expr.for_each_column(&mut |column, _| is_kept[column] = true));
+        retained.kept_since.keys().for_each(|column| is_kept[*column] = true);
+        is_kept.truncate(shape.fact_types.len());
+        Some(Erasure::new(self.catalog.tables.get(&retained.table).and_then(|table| table.retention), is_kept))
+    }
+
+    /// Has what computes a node take the rows of cells too, if the node reads a kernel.
+    pub fn with_rollups(&self, id: NodeId, built: Built) -> Built {
+        let node = &self.graph.nodes[&id];
+        match (built, node.inputs.first().and_then(|input| self.kernels.get(&input.node))) {
+            (Built::Stateless(joined), Some((shape, members))) => {
+                let first_reader = members.partition_point(|member| member.stream.node < id);
+                Built::Stateless(Box::new(WithRollups::new(joined, node.clone(), shape.clone(), first_reader)))
+            }
+            (built, _) => built,
+        }
+    }
+
+    /// A hash of what [`Kernels::with_rollups`] takes from the graph, beside the node and its [`Input`].
+    pub fn layout(&self, id: NodeId) -> u64 {
+        let kernel = self.graph.nodes[&id].inputs.first().and_then(|input| self.kernels.get(&input.node));
+        let paths = kernel.iter().flat_map(|(shape, _)| &shape.paths);
+        let bytes = paths.flat_map(|path| (2 * path.first_column + usize::from(path.window.is_some())).to_le_bytes());
+        freshet_rows::key_hash(&Vec::from_iter(bytes))
     }
 
     /// As [`Input::concerns`], for a node's input.

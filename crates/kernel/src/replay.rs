@@ -6,10 +6,9 @@
 use freshet_operators::{Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rows::BATCH_BYTES_MAX;
-use freshet_rowstore::{Postings, RowId};
+use freshet_rowstore::{Postings, RowId, decode};
 use freshet_state::{Bag, Key};
 
-use crate::columns::{decode, take_batch};
 use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
@@ -33,16 +32,33 @@ struct Found {
 /// Where a replay goes on in a later step. The shards before this one are done.
 pub type Cursor = (Vnode, RowId);
 
+/// How edits are applied.
+#[derive(Clone, Copy)]
+pub enum Pace {
+    /// For as long as there is fuel, and only by replaying facts. Those before this id have been replayed already.
+    InSteps(RowId),
+    /// All in this step, which lets them move cells. If that would pass the limits, none is begun.
+    AtOnce(Limits),
+}
+
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Of the facts that are replayed for readers without cells.
+    pub facts: usize,
+    /// Of those that moved cells can make.
+    pub records: usize,
+}
+
 impl Referrers<'_> {
-    /// The facts that reach those of the edited copies that concern anybody.
+    /// The facts that reach those of the edited copies that concern anybody, unless they are too many.
     fn find_facts(
         &mut self,
         postings: &mut Postings,
         mut path: usize,
         edits: &[Update],
         sets: &ReaderSets,
-        from: RowId,
-    ) -> Vec<Found> {
+        (from, facts_max): (RowId, usize),
+    ) -> Option<Vec<Found>> {
         let has_readers = |old: &u32| sets.has_any(*old as usize) || sets.has_any(*old as usize + 1);
         let mut concerns: Vec<u32> = (0..2 * edits.len() as u32).step_by(2).filter(has_readers).collect();
         let keys = concerns.iter().map(|old| edits[*old as usize / 2]).map(|edit| (edit.shard, edit.key));
@@ -60,8 +76,11 @@ impl Referrers<'_> {
         keys.iter().for_each(|key| postings.bag.prepare(key.vnode()));
         for (key, concern) in prefetched(&postings.bag, &keys).zip(concerns) {
             postings.visit(key, from, |id| found.push(Found { id, shard: key.vnode(), concern }));
+            if found.len() > facts_max {
+                return None;
+            }
         }
-        found
+        Some(found)
     }
 }
 
@@ -70,28 +89,55 @@ fn prefetched<'k>(bag: &Bag, keys: &[Key<'k>]) -> impl Iterator<Item = Key<'k>> 
 }
 
 impl Shards<'_> {
-    /// Applies edits, which are in the order of their shards. The facts before `from` have been replayed already.
+    /// Applies edits, which are in the order of their shards.
     pub fn edit(
         &mut self,
         path: usize,
         edits: &[Update],
-        from: RowId,
+        pace: Pace,
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
-        let (types, interest) = (&self.plan.shape.paths[path].types, &self.plan.interests.paths[path]);
+        let (shape, from) = (&self.plan.shape, if let Pace::InSteps(from) = pace { from } else { RowId(0) });
         let stored = StoredKeys::new(self.numbers[path], edits.iter().map(|edit| (edit.shard, edit.key)));
         let versions: Vec<&[u8]> =
             copies_of(&self.copies, &stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
-        let cursor = if self.plan.terms[path].is_some() {
+        let (mut shares, cursor);
+        if self.plan.terms[path].is_some() {
             let (sets, versions, found) = self.find_passed(path, edits, &versions, from);
-            self.replay(found, &sets, Edited { path, versions: &versions }, out)?
+            shares = Vec::new();
+            cursor = self.replay(found, &sets, Edited { path, versions: &versions, shares: &[] }, pace, out)?;
         } else {
-            let sets = interest.concerned(types, &versions);
-            let found = self.referrers.find_facts(&mut self.postings, path, edits, &sets, from);
-            self.replay(found, &sets, Edited { path, versions: &versions }, out)?
-        };
+            let mut concerns = self.plan.interests.paths[path].concerned(&shape.paths[path].types, &versions);
+            let (mut cells, mut moves, mut facts_max) = (self.cells.borrow_mut(), None, usize::MAX);
+            shares = cells.shares(path, edits);
+            if let Pace::AtOnce(limits) = pace {
+                facts_max = limits.facts;
+                if moves.insert(cells.plan_moves((shape, path), (&shares, &versions), &mut concerns)).records
+                    > limits.records
+                {
+                    return Ok(Some((edits[0].shard, from)));
+                }
+            }
+            cells.widen(path, &shares, &mut concerns);
+            let found = self.referrers.find_facts(&mut self.postings, path, edits, &concerns.sets, (from, facts_max));
+            let Some(found) = found else { return Ok(Some((edits[0].shard, from))) };
+            moves.map_or(Ok(()), |moves| cells.emit_moves(path, &moves, out))?;
+            if from == RowId(0) && !found.is_empty() {
+                let mut facts = vec![0; edits.len()];
+                found.iter().for_each(|fact| facts[fact.concern as usize / 2] += 1);
+                cells.promote((shape, path), (edits, &facts), &mut shares, &concerns);
+                cells.widen(path, &shares, &mut concerns);
+            }
+            shares.iter().filter(|share| **share != 0).for_each(|share| cells.heavy[path].unsettle(*share));
+            drop(cells);
+            let edited = Edited { path, versions: &versions, shares: &shares };
+            cursor = self.replay(found, &concerns.sets, edited, pace, out)?;
+        }
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
-        let children = &self.plan.shape.paths[path].children;
+        for (share, edit) in shares.into_iter().zip(&edits[..done]).filter(|(share, _)| *share != 0) {
+            self.cells.borrow_mut().heavy[path].settle(share, edit.row);
+        }
+        let children = &shape.paths[path].children;
         self.referrers.link(path, children, &edits[..done], versions[..2 * done].to_vec(), &[-1, 1]);
         self.set_copies(path, &edits[..done], tag::EDIT);
         Ok(cursor)
@@ -133,6 +179,7 @@ impl Shards<'_> {
         mut found: Vec<Found>,
         sets: &ReaderSets,
         edited: Edited,
+        pace: Pace,
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
         found.chunk_by_mut(|a, b| a.shard == b.shard).for_each(sort_by_id);
@@ -140,7 +187,7 @@ impl Shards<'_> {
         // Each step lists the facts anew, so it must get through a fair part of them.
         let chunk_facts = chunk_facts.min((out.fuel().rows as usize).max(found.len() / 4 + 1));
         for (number, found) in found.chunks_mut(chunk_facts).enumerate() {
-            if number > 0 && !out.has_fuel() {
+            if number > 0 && matches!(pace, Pace::InSteps(_)) && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
             // Each bound of a window has readers of its own, who need far fewer columns than all of them together.
@@ -166,13 +213,11 @@ impl Shards<'_> {
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
         let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
-        let (facts, page_bytes) = self.pages.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
+        let (facts, page_bytes) = self.facts.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
         // A page that comes from disk stays in memory until the step ends.
-        let bytes = if self.have_spilled { page_bytes } else { facts.iter().map(|fact| fact.bytes.len()).sum() };
+        let bytes = if self.have_spilled { page_bytes } else { facts.bytes() };
         out.has_read(facts.len(), bytes);
-        let mut rest = &facts[..];
-        while !rest.is_empty() {
-            let facts = take_batch(&mut rest, usize::MAX, 2 * BATCH_BYTES_MAX, |fact| fact.bytes.len());
+        for facts in &facts.parts(2 * BATCH_BYTES_MAX) {
             let found = found.split_off(..facts.len()).expect("each fact was found");
             let (mut picks, mut concerns, mut len) = (vec![0; 2 * found.len()], vec![0; 2 * found.len()], 0);
             for side in 0..2 {

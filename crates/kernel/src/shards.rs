@@ -6,18 +6,19 @@ use std::cell::RefCell;
 use arrow::array::ArrayRef;
 use freshet_operators::Emit;
 use freshet_protocol::Vnode;
-use freshet_rowstore::{Pages, Postings, Presence, Ranges, RowId};
+use freshet_rowstore::{Postings, Presence, Ranges, RowId, decode};
 use freshet_state::{Bag, Key, Map, PREFETCH_KEYS, Tables};
 
 use crate::cache::Cache;
-use crate::columns::decode;
+use crate::cells::Cells;
 use crate::kernel::Plan;
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
 use crate::registry::PlanChange;
+use crate::store::Store;
 
 /// The size that a kernel's cache may reach while memory is plentiful.
-const CACHE_BYTES_MAX: usize = 16 << 20;
+const CACHE_BYTES_MAX: usize = 4 << 20;
 
 /// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
 /// order.
@@ -26,6 +27,7 @@ pub mod slot {
     pub const PAGES: u8 = 0;
     pub const COPIES: u8 = 1;
     pub const REGISTRY: u8 = 2;
+    pub const ERASED: u8 = 5;
     // Those of the facts.
     pub const FACTS_REGISTRY: u8 = 3;
     pub const FILLS: u8 = 4;
@@ -40,12 +42,12 @@ pub mod slot {
     pub const EXPIRING: u8 = 1;
 }
 
-/// All but the pages have [`StoredKeys`].
+/// All but the facts have [`StoredKeys`].
 pub struct Shards<'a> {
     pub plan: &'a Plan,
     /// For each path, its number in the keys.
     pub numbers: &'a [u64],
-    pub pages: Pages<'a>,
+    pub facts: Store<'a>,
     /// A copy is empty if the dimension has no such row.
     pub copies: Map<'a>,
     /// For a path of one lookup, the facts with each key.
@@ -56,6 +58,7 @@ pub struct Shards<'a> {
     pub cache: &'a RefCell<Cache>,
     /// The cache is dropped once it is larger than this.
     pub cache_bytes_max: usize,
+    pub cells: &'a RefCell<Cells>,
     pub have_spilled: bool,
 }
 
@@ -89,14 +92,22 @@ impl Referrers<'_> {
 }
 
 impl<'a> Shards<'a> {
-    pub fn open(plan: &'a Plan, numbers: &'a [u64], cache: &'a RefCell<Cache>, tables: Tables<'a>) -> Self {
+    pub fn open(
+        plan: &'a Plan,
+        numbers: &'a [u64],
+        (cache, cells): (&'a RefCell<Cache>, &'a RefCell<Cells>),
+        tables: Tables<'a>,
+    ) -> Self {
+        let cache_bytes_max = CACHE_BYTES_MAX.min(tables.cache_room() / 2);
+        cells.borrow_mut().bytes_max = tables.cache_room() - cache_bytes_max;
         Self {
             plan,
             numbers,
             cache,
-            cache_bytes_max: CACHE_BYTES_MAX.min(tables.cache_room()),
+            cache_bytes_max,
+            cells,
             have_spilled: tables.have_spilled(),
-            pages: Pages(tables.map(slot::PAGES)),
+            facts: Store::open(tables, plan.append_only),
             copies: tables.map(slot::COPIES),
             postings: Postings::new(tables.bag(slot::POSTINGS)),
             ranges: Ranges(tables.index(slot::RANGES)),
@@ -107,6 +118,12 @@ impl<'a> Shards<'a> {
     /// Stores or removes copies, as the tag of their messages says.
     pub fn set_copies(&mut self, path: usize, updates: &[Update], tag: u8) {
         let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
+        let cells = &mut *self.cells.borrow_mut();
+        match tag {
+            tag::LOAD if !cells.is_first_epoch() => updates.iter().for_each(|update| cells.heavy[path].follow(*update)),
+            tag::DROP => updates.iter().for_each(|update| cells.heavy[path].unfollow(*update)),
+            _ => {}
+        }
         let (len, slots) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
         for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
             self.copies.prefetch(keys);

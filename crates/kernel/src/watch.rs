@@ -10,9 +10,9 @@ use arrow::array::{Array, ArrayRef, AsArray, make_comparator};
 use arrow::compute::SortOptions;
 use freshet_plan::{Expr, ExprKind, Function, Stream, Type};
 use freshet_rows::Codec;
+use freshet_rowstore::{split, unread};
 use freshet_scalar::{Program, can_fail};
 
-use crate::columns::{split, unread};
 use crate::readers::{Member, ReaderSets, Readers};
 use crate::shape::Shape;
 use crate::window::Window;
@@ -35,8 +35,27 @@ pub struct Interest {
     pub is_valued: Vec<bool>,
     /// For each column, the readers that watch it as it is.
     watched_columns: Vec<Readers>,
+    /// For each column, the readers that follow a lookup whose key is computed from it.
+    followed_columns: Vec<Readers>,
     watches: Vec<Watch>,
     pub window: Window,
+}
+
+/// The readers that some edits concern.
+pub struct Concerns {
+    /// For each edit, those that want its facts joined to the old version, and then those that want them joined to the new one.
+    pub sets: ReaderSets,
+    /// For each edit, those that follow a lookup whose key it changes.
+    pub rekeyed: ReaderSets,
+}
+
+impl Concerns {
+    /// The readers that an edit concerns only by the edited row's own values.
+    pub fn of_values(&self, edit: usize) -> Readers {
+        let mut readers = self.sets.union(2 * edit..2 * edit + 2);
+        self.rekeyed.union(edit..=edit).remove_from(&mut readers.0);
+        readers
+    }
 }
 
 struct Watch {
@@ -109,7 +128,7 @@ impl Interests {
             let own = followers.pop().expect("each path has followers");
             path.parent.inspect(|parent| own.add_to(&mut followers[*parent].0));
             let parent = path.parent.map_or(&mut facts, |parent| &mut paths[parent]);
-            path.key.iter().flat_map(Expr::columns).for_each(|at| own.add_to(&mut parent.watched_columns[at].0));
+            path.key.iter().flat_map(Expr::columns).for_each(|at| own.add_to(&mut parent.followed_columns[at].0));
         }
         for (reader, member) in members.iter().enumerate().filter(|(_, member)| is_read(member.stream)) {
             for conjunct in member.filter {
@@ -132,6 +151,7 @@ impl Interest {
             readers: none.clone(),
             is_valued: vec![false; width],
             columns,
+            followed_columns: watched_columns.clone(),
             watched_columns,
             watches: Vec::new(),
             window: Window::default(),
@@ -150,17 +170,20 @@ impl Interest {
         this
     }
 
-    /// For each of these versions, the readers that it concerns. Each edit has its old version, and then its new one.
-    pub fn concerned(&self, types: &[Type], versions: &[&[u8]]) -> ReaderSets {
+    /// Each edit has its old version, and then its new one.
+    pub fn concerned(&self, types: &[Type], versions: &[&[u8]]) -> Concerns {
         let (len, fields) = (versions.len(), split(types, versions.to_vec(), |_| true));
         let (mut concerned, mut has_changed) =
             (ReaderSets::repeat(&self.readers.cleared(), len), vec![false; types.len()]);
+        let mut rekeyed = ReaderSets::repeat(&self.readers.cleared(), len / 2);
         let mut add =
             |readers: &Readers, old: usize| (old..old + 2).for_each(|at| readers.add_to(concerned.get_mut(at)));
         for (at, fields) in fields.iter().enumerate() {
             for old in (0..len).step_by(2).filter(|old| fields[*old] != fields[old + 1]) {
                 has_changed[at] = true;
                 add(&self.watched_columns[at], old);
+                add(&self.followed_columns[at], old);
+                self.followed_columns[at].add_to(rekeyed.get_mut(old / 2));
             }
         }
 
@@ -191,6 +214,6 @@ impl Interest {
             let passing = values.nulls().map_or_else(|| truths.clone(), |valid| truths & valid.inner());
             (!&passing).set_indices().for_each(|version| watch.requiring.remove_from(concerned.get_mut(version)));
         }
-        concerned
+        Concerns { sets: concerned, rekeyed }
     }
 }

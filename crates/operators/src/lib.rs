@@ -28,6 +28,7 @@ mod watermark;
 mod window;
 
 pub use aggregate::PartialRecords;
+pub use aggregate::Partials;
 pub use deadlines::Deadlines;
 pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};

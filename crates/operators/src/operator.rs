@@ -9,7 +9,7 @@
 //! - A node is called only when it has input, or as its [`Wake`] says.
 
 use freshet_protocol::step::Fuel;
-use freshet_protocol::{Epoch, Timestamp, Vnode};
+use freshet_protocol::{Epoch, Leap, Timestamp, Vnode};
 use freshet_rows::Batch;
 use freshet_scalar::Error;
 use freshet_state::Tables;
@@ -208,6 +208,8 @@ pub enum Wake {
     OnInput,
     /// Also when an input has a watermark and some watermark has moved.
     OnWatermark,
+    /// Also in the first epoch of each minute.
+    EveryMinute,
     EveryEpoch,
 }
 
@@ -215,6 +217,8 @@ pub struct Context<'a> {
     pub epoch: Epoch,
     /// The value of `now()`.
     pub time: Timestamp,
+    /// As [`freshet_protocol::work::Work::leaps`].
+    pub leaps: &'a [Leap],
     /// The node's state. It also knows which vnodes are owned here.
     pub tables: Tables<'a>,
     /// Empty if it is only woken [by input](Wake::OnInput).

@@ -11,6 +11,8 @@
 //! All that they pass to each other has the [`MESSAGE`] types. Only the kernel lists the lookups. The other two find
 //! theirs in the graph, and the kernel finds there what its readers compute.
 
+use std::collections::BTreeMap;
+
 use freshet_protocol::{CatalogVersion, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +32,20 @@ pub struct Facts {
     /// is append-only.
     pub identity: Vec<usize>,
     pub expiry: Option<Expiry>,
-    /// It is only for the planner. If the facts are of a table with a retention, they are the rows that a view of this version
-    /// covers. The first version stands for all rows.
-    pub covers_as_of: Option<CatalogVersion>,
+    /// Set if the facts are of a table with a retention.
+    pub retained: Option<Retained>,
+}
+
+/// What a store has of a table with a retention.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Retained {
+    pub table: TableId,
+    /// Its facts are the rows that a view of this version covers. The first version stands for all rows. It is `None`
+    /// for the store of a resumed view, which takes no other readers.
+    pub as_of: Option<CatalogVersion>,
+    /// Once a fact has expired from the table, it keeps only these columns, and those that the kernel's readers use. Each is whole
+    /// in the rows that a view of its version covers. They may change while the store lives.
+    pub kept_since: BTreeMap<usize, CatalogVersion>,
 }
 
 /// Says which facts will never concern a reader again, so that append-only ones can be forgotten.

@@ -1,16 +1,22 @@
 //! Stores a relation's rows once, and finds them by several keys.
 //!
-//! [`Pages`] holds the rows, and gives each a [`RowId`] within its vnode. [`Postings`] lists the ids under each value of a
-//! key, and [`Ranges`] finds those whose value is in a range. All three are layouts of one table of `state`, so they roll
-//! back, move and spill with their vnode. Rows that are only appended are saved once, and are never rewritten.
+//! [`Blocks`] holds rows that are only appended, and [`Pages`] those that may be removed. Both give each a [`RowId`] within its
+//! vnode. [`Postings`] lists the ids under each value of a key, and [`Ranges`] finds those whose value is in a range. All are
+//! layouts of one table of `state`, so they roll back, move and spill with their vnode.
 
+mod blocks;
+pub mod numbers;
+mod packed;
 mod pages;
 mod postings;
 mod ranges;
+mod rows;
 
-pub use pages::{BLOCK_ROWS_MAX, Block, Pages, Presence, StoredRow};
+pub use blocks::{BLOCK_ROWS_MAX, Block, Blocks};
+pub use pages::{Pages, Presence, StoredRow};
 pub use postings::Postings;
 pub use ranges::Ranges;
+pub use rows::{FieldBuffer, Rows, decode, split, unread};
 
 /// A row's place in its vnode. It holds for as long as the row is there. Appended rows have ascending ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,22 +1,16 @@
-//! Rows in pages of a few dozen, each of which is one entry of a map.
+//! Rows that are filed by a hash, so that they can be found again and removed. Each page of them is one entry of a map.
 //!
-//! A page is a header with the length and the count of each row, and then the rows. A vnode's rows are either all appended,
-//! in [`Block`]s, or all filed by a hash, so that they can be found again and removed.
+//! A page is a header with the length and the count of each row, and then the rows.
 
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, varint};
 use freshet_state::{Key, Map, Update};
 
-use crate::{RowId, Sortable};
+use crate::{BLOCK_ROWS_MAX, RowId, Sortable};
 
 /// An id is the number of a page, and then so many bits for the row's place in it.
 const ROW_BITS: u32 = 5;
 const PAGE_ROWS_MAX: usize = 1 << ROW_BITS;
-/// An appended page ends once it has this size, since it is read from disk as a whole.
-const PAGE_BYTES: usize = 4096;
-/// The number of an appended page is that of its block, and then so many bits for its place in that.
-const PAGE_BITS: u32 = 8;
-pub const BLOCK_ROWS_MAX: usize = PAGE_ROWS_MAX << PAGE_BITS;
 
 /// So many copies of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -88,92 +82,40 @@ impl<'a> Iterator for Page<'a> {
     }
 }
 
-/// Rows that are appended together, and may be removed together, in the form in which they are stored.
-#[derive(Clone, Copy)]
-pub struct Block<'a> {
-    number: u64,
-    pages: &'a [u8],
+/// The numbers of a vnode's pages, in order.
+pub(crate) fn page_numbers(map: &Map, vnode: Vnode) -> Vec<u64> {
+    let mut numbers = Vec::new();
+    map.for_each(vnode, |mut key, _| numbers.push(Sortable::take(&mut key)));
+    numbers.sort_unstable();
+    numbers
 }
 
-impl<'a> Block<'a> {
-    /// Writes as many of the first rows as fit into a block, and returns how many those are.
-    pub fn write(number: u64, rows: &[StoredRow], out: &mut Vec<u8>) -> usize {
-        varint::put(out, number);
-        let (mut rest, mut page, end) = (rows, Vec::new(), out.len() + BATCH_BYTES_MAX);
-        for _ in 0..1 << PAGE_BITS {
-            let mut bytes = 0;
-            let fits = |row: &&StoredRow| {
-                bytes += row.bytes.len();
-                bytes - row.bytes.len() < PAGE_BYTES
-            };
-            let len = rest.iter().take(PAGE_ROWS_MAX).take_while(fits).count();
-            if len == 0 || out.len() >= end {
-                break;
-            }
-            page.clear();
-            Page::write(&rest[..len], &mut page);
-            varint::put_bytes(out, &page);
-            rest = &rest[len..];
-        }
-        rows.len() - rest.len()
-    }
-
-    /// The block that [`Block::write`] has written.
-    pub fn read(mut bytes: &'a [u8]) -> Self {
-        Self { number: varint::take(&mut bytes).expect("a block has a number"), pages: bytes }
-    }
-
-    fn pages(mut self) -> impl Iterator<Item = (u64, &'a [u8])> {
-        (self.number << PAGE_BITS..).zip(std::iter::from_fn(move || varint::take_bytes(&mut self.pages)))
-    }
-
-    pub fn rows(self) -> impl Iterator<Item = (RowId, StoredRow<'a>)> {
-        self.pages().flat_map(|(number, page)| Page::read(page).with_ids(number))
-    }
+pub(crate) fn fetch<'a>(map: &'a Map, pages: impl Iterator<Item = (Vnode, u64)>) -> Vec<&'a [u8]> {
+    let names: Vec<_> = pages.map(|(vnode, number)| (vnode, Sortable::new(number))).collect();
+    let keys: Vec<Key> = names.iter().map(|(vnode, name)| Key::new(*vnode, name.bytes())).collect();
+    let keys = keys.chunks(map.prefetch_keys()).inspect(|keys| map.prefetch(keys)).flatten();
+    let pages = keys.map(|key| map.get(*key).expect("an id names a stored row"));
+    // The probe has read a page's first cache line, and its header may reach into the next two.
+    pages
+        .inspect(|page| [64, 128].into_iter().for_each(|at| freshet_state::prefetch(page.as_ptr().wrapping_add(at))))
+        .collect()
 }
 
 /// A map that holds pages.
 pub struct Pages<'a>(pub Map<'a>);
 
 impl Pages<'_> {
-    /// The vnode must have no block of this number.
-    pub fn append(&mut self, vnode: Vnode, block: Block) {
-        block.pages().for_each(|(number, page)| self.0.put(Key::new(vnode, Sortable::new(number).bytes()), page));
-    }
-
-    /// The numbers of a block's pages. There are none if it is not here.
-    pub fn of_block(&self, vnode: Vnode, block: u64) -> Vec<u64> {
-        let is_here = |number: &u64| self.0.get(Key::new(vnode, Sortable::new(*number).bytes())).is_some();
-        (block << PAGE_BITS..(block + 1) << PAGE_BITS).take_while(is_here).collect()
-    }
-
-    /// The numbers of all of a vnode's pages: by block if they were appended, and else in parts of a like size.
-    pub fn all(&self, vnode: Vnode, were_appended: bool) -> Vec<Vec<u64>> {
-        let mut numbers = Vec::new();
-        self.0.for_each(vnode, |mut key, _| numbers.push(Sortable::take(&mut key)));
-        numbers.sort_unstable();
-        if were_appended {
-            return numbers.chunk_by(|a, b| a >> PAGE_BITS == b >> PAGE_BITS).map(<[u64]>::to_vec).collect();
-        }
+    /// The numbers of all of a vnode's pages, in parts of a like size.
+    pub fn all(&self, vnode: Vnode) -> Vec<Vec<u64>> {
+        let numbers = page_numbers(&self.0, vnode);
         let page_bytes = self.0.size(vnode) as usize / numbers.len().max(1);
         numbers.chunks((BATCH_BYTES_MAX / page_bytes.max(1)).clamp(1, BLOCK_ROWS_MAX)).map(<[u64]>::to_vec).collect()
     }
 
     /// All rows of these pages.
     pub fn rows(&self, vnode: Vnode, pages: &[u64]) -> Vec<(RowId, StoredRow<'_>)> {
-        let fetched = self.fetch(pages.iter().map(|number| (vnode, *number)));
+        let fetched = fetch(&self.0, pages.iter().map(|number| (vnode, *number)));
         pages.iter().zip(fetched).flat_map(|(number, page)| Page::read(page).with_ids(*number)).collect()
-    }
-
-    pub fn remove(&mut self, vnode: Vnode, pages: &[u64]) {
-        pages.iter().for_each(|number| self.0.remove(Key::new(vnode, Sortable::new(*number).bytes())));
-    }
-
-    fn fetch(&self, pages: impl Iterator<Item = (Vnode, u64)>) -> Vec<&[u8]> {
-        let names: Vec<_> = pages.map(|(vnode, number)| (vnode, Sortable::new(number))).collect();
-        let keys: Vec<Key> = names.iter().map(|(vnode, name)| Key::new(*vnode, name.bytes())).collect();
-        let keys = keys.chunks(self.0.prefetch_keys()).inspect(|keys| self.0.prefetch(keys)).flatten();
-        keys.map(|key| self.0.get(*key).expect("an id names a stored row")).collect()
     }
 
     /// The rows with these ids, and the size of their pages. It is quickest if they ascend.
@@ -181,7 +123,7 @@ impl Pages<'_> {
         let page_of = |(vnode, id): &(Vnode, RowId)| (*vnode, id.0 >> ROW_BITS);
         let by_page = || ids.chunk_by(|a, b| page_of(a) == page_of(b) && a.1.0 < b.1.0);
         let (mut rows, mut bytes) = (Vec::with_capacity(ids.len()), 0);
-        for (ids, page) in by_page().zip(self.fetch(by_page().map(|ids| page_of(&ids[0])))) {
+        for (ids, page) in by_page().zip(fetch(&self.0, by_page().map(|ids| page_of(&ids[0])))) {
             bytes += page.len();
             let (mut page, mut next) = (Page::read(page), 0);
             for (_, id) in ids {

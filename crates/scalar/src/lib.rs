@@ -12,6 +12,7 @@ mod error;
 mod eval;
 mod interval;
 pub mod oid;
+mod runaway;
 mod site;
 mod stages;
 pub mod text;
@@ -25,6 +26,7 @@ pub use error::{Code, Error, Result};
 pub use eval::caught::as_caught;
 pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};
 pub use interval::Interval;
+pub use runaway::can_run_away;
 pub use site::Site;
 pub use text::{family_name, parse, parse_in, print, print_in, type_name};
 pub use typing::{

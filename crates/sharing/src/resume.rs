@@ -129,7 +129,7 @@ impl Group<'_> {
                 for part in draft.values_mut() {
                     // They are fed the kept input, and not what a view of this version covers.
                     if let Task::Facts(facts) = &mut part.task {
-                        facts.covers_as_of = None;
+                        facts.retained.iter_mut().for_each(|it| (it.as_of, it.kept_since) = Default::default());
                     }
                 }
                 let id = |contents| NodeId(draft.get_index_of(&contents).expect("a node of the draft") as u32);

@@ -140,7 +140,7 @@ pub struct Context {
 /// How a source that is a table with a retention came to be read.
 pub struct Retention {
     pub table: TableId,
-    /// As [`freshet_plan::kernel::Facts::covers_as_of`].
+    /// As [`freshet_plan::kernel::Retained::as_of`].
     pub as_of: CatalogVersion,
 }
 

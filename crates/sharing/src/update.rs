@@ -77,7 +77,7 @@ pub(crate) fn update_team(
     if old.views.keys().any(|view| !new.views.contains_key(view)) || new.strategy != old.strategy {
         change.crowded.clear();
     }
-    let (build, verdict) = match running {
+    let (mut build, verdict) = match running {
         Some(build) if fresh.is_empty() && is_unwanted(build) => {
             change = Change::of(&build.graph, old.graph.next, new);
             (None, BuildChange::Cancel)
@@ -136,6 +136,7 @@ pub(crate) fn update_team(
 
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
+    coverage::keep_columns(&mut circuit, build.as_mut().map(|(_, scaffolding, _)| scaffolding), new);
     place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
     place_joins(&circuit, old.graph.next, &mut change.placed_as);
     let build = build.map(|(version, mut scaffolding, seeds)| {

@@ -30,7 +30,7 @@ const CACHED_PERCENT: u64 = 78;
 /// But they may always have this much.
 const CACHE_PERCENT_MIN: u64 = 16;
 /// The operators' own caches may take this much of that.
-const OPERATOR_CACHES_PERCENT: u64 = 5;
+const OPERATOR_CACHES_PERCENT: u64 = 10;
 /// Past this a checkpoint should come early, and a flush does not wait for the end of a move.
 const URGENT_PERCENT: u64 = 65;
 /// The smallest tables are never flushed, as long as they take no more than this together.

@@ -100,6 +100,7 @@ pub struct Tables<'a> {
     node: &'a Node,
     vnodes: &'a Vnodes,
     step: Step,
+    oldest: Step,
     cache_bytes_max: usize,
 }
 
@@ -133,6 +134,16 @@ impl<'a> Tables<'a> {
     /// Whether any of them has a part in sorted runs. None may be open.
     pub fn have_spilled(&self) -> bool {
         !self.vnodes.disk.stacks.is_empty() && self.node.tables().any(|table| table.has_spilled())
+    }
+
+    /// The step that they are open for.
+    pub fn step(&self) -> Step {
+        self.step
+    }
+
+    /// The earliest step that a restart may go back to.
+    pub fn oldest(&self) -> Step {
+        self.oldest
     }
 
     /// How much memory the node may hold in a cache of its own: what the others leave, or else an equal part.
@@ -178,7 +189,14 @@ impl State {
         self.vnodes.disk.trim();
         let step = self.resolve(step.into());
         let cache_bytes_max = self.operator_cache_bytes_max();
-        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, step, cache_bytes_max }
+        Tables {
+            id: node,
+            node: self.nodes.entry(node).or_default(),
+            vnodes: &self.vnodes,
+            step,
+            oldest: self.oldest,
+            cache_bytes_max,
+        }
     }
 
     /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are

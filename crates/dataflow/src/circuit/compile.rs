@@ -60,7 +60,7 @@ impl Circuit {
         stopped: &BTreeSet<ViewId>,
         narrowed: &Narrowings,
         is_restoring: bool,
-        spares: Spares,
+        mut spares: Spares,
     ) -> Result<Circuit, Halt> {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
         let build = catalog.build.as_ref().filter(|build| build.version > built);
@@ -102,7 +102,7 @@ impl Circuit {
             circuit,
             catalog,
             graph,
-            kernels: Kernels::of(graph),
+            kernels: Kernels::of(graph, catalog, std::mem::take(&mut spares.cells)),
             read,
             restored,
             readers: reuse::readers(graph, &nodes),
@@ -119,7 +119,7 @@ impl Circuit {
                 .map_err(|_| broken(compiler.circuit.wanting(id), BUG))?;
         }
 
-        let mut circuit = compiler.circuit;
+        let mut circuit = Circuit { cells: compiler.kernels.cells, ..compiler.circuit };
         circuit.frontiers = crate::frontiers::CircuitFrontiers::of(catalog, graph, &circuit.vertices);
         circuit.costs = Costs::new(&circuit.vertices);
         circuit.paces = Pace::of_all(&circuit.vertices);
@@ -221,10 +221,12 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 });
                 let known: Vec<_> = known.collect();
                 let of_kernel = self.kernels.build(id, &known, &|stream| self.read.contains(&stream));
-                let origin = |&readers| Origin { readers, node: Arc::clone(node), inputs: known.clone() };
-                let origin = self.readers.get(&id).map(origin);
+                let origin = |readers| Origin { readers, node: Arc::clone(node), inputs: known.clone() };
+                let origin = self.readers.get(&id).map(|readers| origin(readers ^ self.kernels.layout(id)));
                 let spare = origin.as_ref().and_then(|origin| self.spares.take(origin)).map(Built::Stateless);
-                let built = of_kernel.or(spare).unwrap_or_else(|| freshet_operators::build(node, &known));
+                let built = of_kernel
+                    .or(spare)
+                    .unwrap_or_else(|| self.kernels.with_rollups(id, freshet_operators::build(node, &known)));
                 let (role, stage, append_only) = match built {
                     Built::Stateless(transform) => {
                         (Role::Stateless(transform), stage.unwrap_or(0), known.iter().all(|input| input.append_only))

@@ -24,7 +24,7 @@ use freshet_plan::{Graph, NodeId, Op, Placement, Seed, Stream, Table, Task, Team
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
-use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId};
 use freshet_state::State;
 
 use self::narrowed::Narrowings;
@@ -106,6 +106,7 @@ pub struct Circuit {
     pub purges: Vec<Purge>,
     /// The vertices that keep late rows, each with how long it does.
     pub expiring: Vec<(usize, Retention)>,
+    pub cells: freshet_kernel::KeptCells,
     pub frontiers: crate::frontiers::CircuitFrontiers,
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.
@@ -133,6 +134,7 @@ pub struct Circuit {
 struct Operators {
     all: Vec<usize>,
     on_watermark: Vec<usize>,
+    every_minute: Vec<usize>,
     every_epoch: Vec<usize>,
 }
 
@@ -301,14 +303,21 @@ impl Circuit {
         self.stages.len() - 1
     }
 
-    pub fn follows_time(&self) -> bool {
-        self.stages.iter().any(|stage| !stage.every_epoch.is_empty())
+    pub fn follows_time(&self, is_new_minute: bool) -> bool {
+        self.stages.iter().any(|stage| !stage.every_epoch.is_empty() || is_new_minute && !stage.every_minute.is_empty())
     }
 
     /// The operators of a stage that are called even without records.
-    pub fn woken(&self, stage: usize, first: bool, watermarks_moved: bool) -> impl Iterator<Item = usize> {
-        let Operators { all, on_watermark, every_epoch } = &self.stages[stage];
-        let lists = [(first, all), (watermarks_moved, on_watermark), (true, every_epoch)];
+    pub fn woken(
+        &self,
+        stage: usize,
+        first: bool,
+        watermarks_moved: bool,
+        is_new_minute: bool,
+    ) -> impl Iterator<Item = usize> {
+        let Operators { all, on_watermark, every_minute, every_epoch } = &self.stages[stage];
+        let lists =
+            [(first, all), (watermarks_moved, on_watermark), (is_new_minute, every_minute), (true, every_epoch)];
         lists.into_iter().filter(|(due, _)| *due).flat_map(|(_, vertices)| vertices.iter().copied())
     }
 
@@ -362,7 +371,14 @@ impl Operators {
         match wake {
             Wake::OnInput => {}
             Wake::OnWatermark => self.on_watermark.push(vertex),
+            Wake::EveryMinute => self.every_minute.push(vertex),
             Wake::EveryEpoch => self.every_epoch.push(vertex),
         }
     }
+}
+
+/// Whether an epoch is the first of its minute. The time of the one `before` is unknown in a generation's first.
+pub fn is_new_minute(before: Option<Timestamp>, now: Timestamp) -> bool {
+    let minute = |time: Timestamp| time.0.div_euclid(60_000_000);
+    before.map(minute) != Some(minute(now))
 }

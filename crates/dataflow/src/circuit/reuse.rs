@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use freshet_kernel::KeptCells;
 use freshet_operators::{Input, Transform};
 use freshet_plan::{Graph, Node, NodeId, Task};
 
@@ -22,7 +23,11 @@ pub struct Origin {
 
 /// The operators of a circuit that has finished all its epochs, by [`Origin::readers`].
 #[derive(Default)]
-pub struct Spares(HashMap<u64, (Origin, Box<dyn Transform>)>);
+pub struct Spares {
+    transforms: HashMap<u64, (Origin, Box<dyn Transform>)>,
+    /// These outlast a generation too.
+    pub cells: KeptCells,
+}
 
 impl Spares {
     /// Takes them out of the circuit, which can't run any more.
@@ -30,14 +35,14 @@ impl Spares {
         let mut spares = Self::default();
         for (vertex, origin) in std::mem::take(&mut circuit.origins) {
             if let Role::Stateless(transform) = circuit.vertices[vertex].role.replace(Role::Source) {
-                spares.0.insert(origin.readers, (origin, transform));
+                spares.transforms.insert(origin.readers, (origin, transform));
             }
         }
         spares
     }
 
     pub(super) fn take(&mut self, wanted: &Origin) -> Option<Box<dyn Transform>> {
-        let (origin, transform) = self.0.remove(&wanted.readers)?;
+        let (origin, transform) = self.transforms.remove(&wanted.readers)?;
         (origin.node.task == wanted.node.task && origin.inputs == wanted.inputs).then_some(transform)
     }
 }

@@ -346,6 +346,11 @@ impl Cluster {
         self.start(log, members, owners);
     }
 
+    pub fn roll_back(&mut self, log: &Log) {
+        let members = self.dissolve();
+        self.start(log, members, self.owners.clone());
+    }
+
     /// New owners preload their vnodes, epochs go on, and the next checkpoint is where they take over.
     pub fn rebalance(&mut self, log: &Log, count: usize) {
         let (old, standing) = (self.engines.len(), self.preloads.clone());

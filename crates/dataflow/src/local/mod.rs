@@ -173,6 +173,7 @@ impl Local {
         match self.rng.random_range(0..6) {
             0 | 1 => self.cluster.checkpoint(),
             2 => self.cluster.rebalance(log, members),
+            4 if members % 2 == 1 => self.cluster.roll_back(log),
             3 => self.cluster.crash(log, members),
             _ if self.cluster.store.is_some() => self.cluster.checkpoint(),
             _ => {}
@@ -232,6 +233,11 @@ impl Local {
     /// Loses some members, or all, and goes on with this many from the last checkpoint.
     pub fn crash(&mut self, members: usize) {
         self.cluster.crash(&self.log, members);
+    }
+
+    /// Goes back to the last checkpoint as the survivors of a crash do, who keep all their vnodes.
+    pub fn roll_back(&mut self) {
+        self.cluster.roll_back(&self.log);
     }
 
     /// Runs all sealed epochs, and then stops a view, as the coordinator does to one that was dropped if results stand still.

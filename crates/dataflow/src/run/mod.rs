@@ -24,7 +24,7 @@ use freshet_state::State;
 pub use self::flight::Flight;
 pub use self::limits::Room;
 use crate::blame::Probe;
-use crate::circuit::{Circuit, Kind, Port, Role};
+use crate::circuit::{Circuit, Kind, Port, Role, is_new_minute};
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
@@ -94,7 +94,14 @@ impl<'a> Run<'a> {
         let is_opening = self.flight.is_opening;
         if is_opening {
             runs.extend(
-                circuit.woken(stage, self.flight.first, self.flight.watermarks_moved).map(|vertex| (vertex, None)),
+                circuit
+                    .woken(
+                        stage,
+                        self.flight.first,
+                        self.flight.watermarks_moved,
+                        is_new_minute(self.flight.previous_time, self.flight.time),
+                    )
+                    .map(|vertex| (vertex, None)),
             );
         }
         for vertex in self.due_queues(stage) {
@@ -219,13 +226,13 @@ impl<'a> Run<'a> {
         }
         match &mut *this.role.borrow_mut() {
             Role::Stateful(operator) => {
-                let wanted = operator.wake() != Wake::OnInput;
+                let wanted = matches!(operator.wake(), Wake::OnWatermark | Wake::EveryEpoch);
                 let watermarks = &if wanted {
                     self.circuit.frontiers.watermarks(vertex, self.flight)
                 } else {
                     Watermarks::default()
                 };
-                let context = Context { epoch, time, tables, watermarks };
+                let context = Context { epoch, time, leaps: &self.flight.leaps.clone(), tables, watermarks };
                 let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
                 let mut out = Emitter { is_receiving: true, pairing, ..Emitter::new(self, vertex) };
                 let outcome = operator.receive(&context, records, &mut out);

@@ -32,7 +32,7 @@ const QUERIES: [&str; 8] = [
     "SELECT sum(x / z.a) FROM pings p JOIN zones z ON z.id = p.zone WHERE z.id = 1",
 ];
 
-fn with_strategy(mut local: Local, strategy: Strategy) -> Local {
+pub fn with_strategy(mut local: Local, strategy: Strategy) -> Local {
     local.alter(|catalog| Ok::<_, ()>(std::mem::replace(&mut catalog.strategy, strategy))).unwrap();
     local
 }
@@ -96,11 +96,16 @@ fn a_kernel_stays_exact_through_rollbacks_moves_spilling_and_changes_of_its_look
 
 #[test]
 fn a_kernel_keeps_nothing_of_facts_that_have_expired_or_were_deleted() {
+    keeps_nothing("");
+    keeps_nothing("WITH (retention = '2 minutes')");
+}
+
+fn keeps_nothing(retention: &str) {
     let mut local = with_strategy(Local::new(2, 0), Strategy::AlwaysKernel);
     local.define(TABLES);
+    local.define(&format!("CREATE TABLE visits (o BIGINT, at TIMESTAMPTZ) {retention}"));
     local.define(
-        "CREATE TABLE visits (o BIGINT, at TIMESTAMPTZ);
-         CREATE MATERIALIZED VIEW recent AS SELECT z.a, count(*) FROM visits v LEFT JOIN orders o ON o.id = v.o
+        "CREATE MATERIALIZED VIEW recent AS SELECT z.a, count(*) FROM visits v LEFT JOIN orders o ON o.id = v.o
          LEFT JOIN zones z ON z.id = o.zone WHERE v.at > now() - INTERVAL '1 minute' GROUP BY 1;
          CREATE MATERIALIZED VIEW open AS SELECT z.a, count(*) FROM orders o LEFT JOIN zones z ON z.id = o.zone GROUP BY 1",
     );
@@ -136,4 +141,50 @@ fn only_a_long_epoch_has_all_members_run_the_readers() {
         let has_read = |reply: &Reply| matches!(reply, Reply::Profile(nodes) if nodes.iter().any(|it| it.node == reader.0 && it.rows_in > 0));
         assert_eq!(replies.filter(has_read).count(), expected);
     }
+}
+
+#[test]
+fn expired_facts_keep_only_the_columns_that_views_read() {
+    let mut local = with_strategy(Local::new(1, 0), Strategy::AlwaysKernel);
+    let view = |name: &str, call: &str| {
+        format!(
+            "CREATE MATERIALIZED VIEW {name} AS SELECT z.a, {call} FROM calls JOIN zones z ON z.id = zone GROUP BY 1"
+        )
+    };
+    local.define(TABLES);
+    local.define("CREATE TABLE calls (zone INT, x INT, note TEXT, card TEXT) WITH (retention = '1 hour')");
+    local.define(&format!("{}; {}", view("counted", "count(*)"), view("noted", "sum(length(note))")));
+    local.insert("zones", &[[0, 0, 1]]);
+    let write = |local: &mut Local| {
+        let text = |call: i64| Value::Text(format!("{call:01000}"));
+        let call = |call| vec![Value::Int(0), Value::Int(2), text(call), text(-call)];
+        local.write(local.table("calls"), Insert, &Vec::from_iter((0..4000).map(call)));
+        local.settle();
+    };
+    let megabytes_after = |local: &mut Local, minutes| {
+        for _ in 0..minutes {
+            local.pass_time(Duration::from_secs(60));
+            local.settle();
+        }
+        local.checkpoint();
+        local.crash(1);
+        local.settle();
+        local.engines().map(|engine| engine.meter().bytes).sum::<u64>() / 1_000_000
+    };
+    write(&mut local);
+    assert!(megabytes_after(&mut local, 50) >= 8);
+    assert!((4..8).contains(&megabytes_after(&mut local, 80)), "no view reads the cards");
+
+    // The next rows expire before the view that covers them has moved to the older store, which must keep its column.
+    write(&mut local);
+    local.define(&view("summed", "sum(x)"));
+    local.settle();
+    megabytes_after(&mut local, 130);
+    local.define("DROP MATERIALIZED VIEW noted");
+    assert_eq!(megabytes_after(&mut local, 130), 0, "no view reads the notes any more");
+    assert_eq!(local.catalog().graph.nodes.values().filter(|node| matches!(node.task, Task::Facts(_))).count(), 1);
+    local.insert("zones", &[[0, 0, 7]]);
+    local.settle();
+    assert_eq!(local.select("counted").unwrap(), [[7, 8000]]);
+    assert_eq!(local.select("summed").unwrap(), [[7, 8000]]);
 }

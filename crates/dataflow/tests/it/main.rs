@@ -1,4 +1,5 @@
 mod blame;
+mod cells;
 mod changes;
 mod courier;
 mod distinct;

@@ -2,42 +2,105 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::NodeId;
-use freshet_protocol::{Epoch, Vnode};
-use freshet_rowstore::{Block, Pages, Postings, Presence, Ranges, RowId, StoredRow};
+use freshet_plan::{NodeId, Type, Value};
+use freshet_protocol::{Epoch, Timestamp, Vnode};
+use freshet_rows::{Batch, Codec};
+use freshet_rowstore::{Block, Blocks, FieldBuffer, Pages, Postings, Presence, Ranges, RowId, Rows, StoredRow};
 use freshet_state::{Key, State};
 use rand::prelude::*;
 
 const NODE: NodeId = NodeId(0);
 const VNODE: Vnode = Vnode(7);
 
+const TYPES: [Type; 7] = [
+    Type::Int8,
+    Type::Float8,
+    Type::Text,
+    Type::Numeric { precision: 38, scale: 2 },
+    Type::Bool,
+    Type::Timestamp,
+    Type::Int2,
+];
+
+/// The greater `wildness` is, the more of a page's layouts it rules out.
+fn random_row(rng: &mut SmallRng, wildness: usize, text_bytes: usize) -> Vec<Value> {
+    let (small, any) = (rng.random_range(-500..500), rng.random::<i64>());
+    let mut kind = || rng.random_range(0..=wildness);
+    let mut row = vec![
+        Value::Int([7, small, any, i64::MIN, i64::MAX][kind()]),
+        Value::Float([small as f64, small as f64 / 1000.0, any as f64 / 3.0, -0.0, f64::INFINITY][kind()].to_bits()),
+        Value::Text("é".repeat(any as usize % (text_bytes / 2 + 1))),
+        Value::Numeric([0, small.into(), any.into(), 1000, i128::from(any) << 40][kind()]),
+        Value::Bool(any < 0),
+        Value::Int([1_000_000, 1000, 1, 1, 1][kind()] * (1_700_000_000 + small)),
+        Value::Int(small),
+    ];
+    if let Some(value) = row.get_mut(rng.random_range(0..20)).filter(|_| !wildness.is_multiple_of(3)) {
+        *value = Value::Null;
+    }
+    row
+}
+
+/// It reads the rows in both ways.
+fn values(rows: &Rows) -> Vec<(Vec<Value>, i64)> {
+    let (values, mut buffer) =
+        (Batch::new(rows.columns(&TYPES, |_| true), rows.counts()).to_values(), FieldBuffer::default());
+    let fields = rows.fields(&TYPES, |_| true, &mut buffer);
+    for (at, (row, _)) in values.iter().enumerate() {
+        assert_eq!(
+            Vec::from_iter(fields.iter().flat_map(|it| it[at]).copied()),
+            Codec::rows(&TYPES).encode_values(row)
+        );
+    }
+    values
+}
+
 #[test]
 fn appended_rows_are_found_by_their_ids_until_their_epoch_is_undone() {
     let (mut rng, mut state) = (SmallRng::seed_from_u64(0), State::default());
-    let (mut model, mut blocks) = (Vec::new(), 0);
-    for (epoch, (len, width)) in (1..).map(Epoch).zip([(1, 0), (20_000, 30), (300, 9000), (50, 30)]) {
-        let bytes: Vec<Vec<u8>> = (0..len).map(|_| vec![rng.random(); rng.random_range(0..=width)]).collect();
-        let rows: Vec<_> = bytes.iter().map(|bytes| StoredRow { bytes, count: rng.random_range(1..3) }).collect();
-        let (mut pages, mut rest) = (Pages(state.tables(NODE, epoch).map(0)), &rows[..]);
+    let (mut model, mut number) = (Vec::new(), 0);
+    for (epoch, (len, text_bytes)) in
+        (1..=20).map(Epoch).zip([(1, 0), (9000, 30), (300, 9000), (50, 30)].into_iter().cycle())
+    {
+        // The first rows are from before the table had its last column.
+        let width = TYPES.len() - usize::from(epoch.0 < 8);
+        let mut rows = Vec::from_iter((0..len).map(|_| random_row(&mut rng, epoch.0 as usize % 5, text_bytes)));
+        rows.iter_mut().for_each(|row| row[width..].fill(Value::Null));
+        let bytes = Vec::from_iter(rows.iter().map(|row| Codec::rows(&TYPES[..width]).encode_values(&row[..width])));
+        let stored = Vec::from_iter(bytes.iter().map(|bytes| StoredRow { bytes, count: rng.random_range(1..3) }));
+        let mut rows = rows.into_iter().zip(stored.iter().map(|row| row.count));
+        let (mut blocks, mut rest) = (Blocks(state.tables(NODE, epoch).map(0)), &stored[..]);
         while !rest.is_empty() {
             let mut block = Vec::new();
-            let written = rest.split_off(..Block::write(blocks, rest, &mut block)).unwrap();
-            pages.append(VNODE, Block::read(&block));
-            let stored = pages.rows(VNODE, &pages.of_block(VNODE, blocks));
-            assert!(stored.iter().map(|(_, row)| row).eq(written));
-            assert!(Block::read(&block).rows().eq(stored.iter().copied()));
-            model.extend(stored.iter().map(|(id, row)| (epoch, *id, row.bytes.to_vec(), row.count)));
-            blocks += 1;
+            let len = Block::write(number, Timestamp(-5), &TYPES[..width], rest, &mut block);
+            blocks.append(VNODE, Block::read(&block));
+            let ((ids, read), written) = (blocks.rows(VNODE, number), Vec::from_iter(rows.by_ref().take(len)));
+            assert!(values(&read) == written && Block::read(&block).rows().0 == ids);
+            model.extend(ids.into_iter().zip(written).map(|(id, row)| (epoch, id, row)));
+            (number, rest) = (number + 1, &rest[len..]);
         }
     }
 
-    state.restart(Epoch(3), &[VNODE], |_| true);
-    model.retain(|(epoch, ..)| *epoch <= Epoch(3));
-    let pages = Pages(state.tables(NODE, Epoch(4)).map(0));
-    assert_eq!(pages.all(VNODE, true).iter().map(|block| pages.rows(VNODE, block).len()).sum::<usize>(), model.len());
+    state.restart(Epoch(19), &[VNODE], |_| true);
+    model.retain(|(epoch, ..)| *epoch <= Epoch(19));
+    let mut blocks = Blocks(state.tables(NODE, Epoch(20)).map(0));
+    assert_eq!(blocks.all(VNODE).iter().map(|block| blocks.rows(VNODE, *block).0.len()).sum::<usize>(), model.len());
     model.retain(|_| rng.random_bool(0.2));
-    let (read, _) = pages.read(&Vec::from_iter(model.iter().map(|(_, id, ..)| (VNODE, *id))));
-    assert!(read.into_iter().eq(model.iter().map(|(.., bytes, count)| StoredRow { bytes, count: *count })));
+    let (ids, mut rows): (Vec<_>, Vec<_>) = model.into_iter().map(|(_, id, row)| ((VNODE, id), row)).unzip();
+    assert!(values(&blocks.read(&ids).0) == rows);
+
+    blocks.all(VNODE).into_iter().for_each(|block| _ = blocks.erase(VNODE, block, &TYPES, |column| column % 2 == 1));
+    rows.iter_mut().flat_map(|(row, _)| row.iter_mut().step_by(2)).for_each(|value| *value = Value::Null);
+    assert!(values(&blocks.read(&ids).0) == rows && blocks.time(VNODE, 0) == Some(Timestamp(-5)));
+}
+
+#[test]
+fn a_packed_row_takes_only_the_bits_in_which_its_page_varies() {
+    let mut rng = SmallRng::seed_from_u64(0);
+    let bytes = Vec::from_iter((0..4096).map(|_| Codec::rows(&TYPES).encode_values(&random_row(&mut rng, 0, 8))));
+    let (rows, mut block) = (Vec::from_iter(bytes.iter().map(|bytes| StoredRow { bytes, count: 1 })), Vec::new());
+    assert_eq!(Block::write(0, Timestamp(0), &TYPES, &rows, &mut block), rows.len());
+    assert!(block.len() < 6 * rows.len(), "{}", block.len());
 }
 
 #[test]
@@ -58,7 +121,7 @@ fn rows_whose_hashes_collide_keep_their_ids_and_leave_nothing_behind() {
             model.insert(row, (id, after));
         }
     }
-    assert_eq!(pages.rows(VNODE, &pages.all(VNODE, false).concat()).len(), model.len());
+    assert_eq!(pages.rows(VNODE, &pages.all(VNODE).concat()).len(), model.len());
 
     let lone = |count| StoredRow { bytes: b"lone", count };
     assert!(pages.add(Vnode(8), 0, lone(i64::MAX)).is_some());

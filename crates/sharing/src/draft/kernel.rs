@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::kernel::{Dimension, Expiry, Facts, Lookup};
+use freshet_plan::kernel::{Dimension, Expiry, Facts, Lookup, Retained};
 use freshet_plan::{Expr, Fingerprint, Task, Type};
 
 use super::{Drafter, Tap, UNNAMED, position};
 use crate::circuit::{Part, Via};
 use crate::demand::{Place, Read};
 use crate::kernel::{bare, origin, wiring};
-use crate::sources::{Conjuncts, Rows, columns_of, fingerprint};
+use crate::sources::{Conjuncts, Retention, Rows, columns_of, fingerprint};
 
 impl Drafter<'_> {
     /// The facts, joined to just the dimensions that this read needs.
@@ -65,7 +65,11 @@ impl Drafter<'_> {
                 .key(source)
                 .map_or((0..columns.len()).collect(), |key| key.into_keys().map(place).collect()),
             expiry: shape.expiry.clone().map(|expiry| Expiry { term: expiry.term.remap(&place), ..expiry }),
-            covers_as_of: retention.map(|retention| retention.as_of),
+            retained: retention.map(|&Retention { table, as_of }| Retained {
+                table,
+                as_of: Some(as_of),
+                kept_since: (0..columns.len()).map(|column| (column, as_of)).collect(),
+            }),
         });
         let (node, types) = (fingerprint(&(contents, &task)), columns.iter().map(|column| column.1).collect());
         self.draft

@@ -4,14 +4,16 @@
 //! epoch in which each row arrived. A later view is backfilled on a store of its own, since only its backfill tells which epochs
 //! it covers. Once that is known, [`merge`] has it read the older store, with a filter on the epoch. Both stores give it the
 //! same rows, so its other operators keep their state.
+//!
+//! No later view covers a row that has expired. So such a row keeps only the columns that [`keep_columns`] lists.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::kernel::{Expiry, Facts};
-use freshet_plan::{
-    Catalog, Comparison, Coverage, Expr, ExprKind, Function, NodeId, Op, Task, Type, Value, held_as_bytes,
-};
+use freshet_plan::kernel::{Expiry, Facts, Retained};
+use freshet_plan::{Catalog, Comparison, Coverage, Expr, Function, NodeId, Op, Task, Type, Value};
 use freshet_protocol::{CatalogVersion, TableId};
+use freshet_scalar::can_run_away;
 
 use super::wiring::lookup_and_position;
 use crate::circuit::{Circuit, Edge, Part, Via};
@@ -23,8 +25,9 @@ const EPOCH: usize = 0;
 pub struct Store<'a> {
     id: NodeId,
     pub table: TableId,
-    /// As [`Facts::covers_as_of`].
+    /// As in [`Retained`].
     as_of: CatalogVersion,
+    kept_since: &'a BTreeMap<usize, CatalogVersion>,
     is_complete: bool,
     /// The position that each of its columns has in a complete store.
     positions: Vec<usize>,
@@ -34,7 +37,11 @@ pub struct Store<'a> {
 impl<'a> Store<'a> {
     pub fn of(circuit: &'a Circuit, id: NodeId) -> Option<Self> {
         let part = circuit.get(&id)?;
-        let Task::Facts(Facts { covers_as_of: Some(as_of), expiry, .. }) = &part.task else { return None };
+        let Task::Facts(Facts { retained: Some(Retained { as_of: Some(as_of), kept_since, .. }), expiry, .. }) =
+            &part.task
+        else {
+            return None;
+        };
         let input = &circuit[&part.inputs[0].from];
         let is_complete = input.task == Task::Stamp;
         let relation = if is_complete { &circuit[&input.inputs[0].from] } else { input };
@@ -45,7 +52,17 @@ impl<'a> Store<'a> {
             }
             _ => (usize::from(!is_complete)..).take(part.outputs[0].len()).collect(),
         };
-        Some(Self { id, table, as_of: *as_of, is_complete, positions, expiry: expiry.as_ref() })
+        Some(Self { id, table, as_of: *as_of, kept_since, is_complete, positions, expiry: expiry.as_ref() })
+    }
+
+    /// The columns that its readers use, by their positions in a complete store.
+    fn read(&self, circuit: &Circuit) -> BTreeSet<usize> {
+        let mut read = BTreeSet::new();
+        for edge in circuit.values().flat_map(|part| &part.inputs).filter(|edge| edge.from == self.id) {
+            let mut note = |column, _| read.extend(self.positions.get(column));
+            over_facts(edge).for_each(|expr| expr.for_each_column(&mut note));
+        }
+        read
     }
 
     /// Whether it could take any view of its table that is yet to be created.
@@ -54,8 +71,8 @@ impl<'a> Store<'a> {
         self.is_complete && self.expiry.is_none() && has_all_columns
     }
 
-    /// Whether it has all facts that the readers of the other may want.
-    fn includes(&self, other: &Store) -> bool {
+    /// Whether it has all facts that the readers of the other may want, with the columns that they `read`.
+    fn includes(&self, other: &Store, read: &BTreeSet<usize>) -> bool {
         let expires_later = |own: &Expiry| {
             other.expiry.is_some_and(|Expiry { term, bounds, newest_of }| {
                 *newest_of == own.newest_of
@@ -64,9 +81,9 @@ impl<'a> Store<'a> {
             })
         };
         self.is_complete
-            && self.table == other.table
             && self.as_of <= other.as_of
             && other.positions.iter().all(|position| *position < self.positions.len())
+            && read.iter().all(|position| self.kept_since.get(position).is_some_and(|since| *since <= other.as_of))
             && self.expiry.is_none_or(expires_later)
     }
 }
@@ -95,28 +112,17 @@ impl Move {
     }
 }
 
-/// Whether one fact can make it take far more time than that fact's size accounts for.
-fn can_run_away(expr: &Expr) -> bool {
-    let ExprKind::Call(function, args) = &expr.kind else { return false };
-    if let Function::Named(name) = function {
-        let is_long = |arg: &&Expr| matches!(arg.ty, Type::Text | held_as_bytes!()) && !arg.columns().is_empty();
-        // A function of two long values may compare all their parts, unless it only concatenates them.
-        let is_unbounded = ["regexp", "~", "repeat", "lpad", "rpad"].iter().any(|it| name.starts_with(it))
-            || args.iter().filter(is_long).count() > 1 && !name.ends_with("cat");
-        if is_unbounded && expr.columns().into_iter().any(|column| lookup_and_position(column).0.is_none()) {
-            return true;
-        }
-    }
-    args.iter().any(can_run_away)
+/// All expressions in which a kernel's reader may use the facts' columns.
+fn over_facts(edge: &Edge<NodeId>) -> impl Iterator<Item = &Expr> {
+    let roots = edge.lookups.iter().map(|(lookup, _)| lookup).filter(|lookup| lookup.parent.is_none());
+    roots.flat_map(|lookup| lookup.key.iter().chain(&lookup.window)).chain(edge.via.exprs())
 }
 
 /// The stores whose readers must not move. A reader's expressions are also evaluated for facts that its filter excludes, so it
 /// could be stopped by one that it does not cover, and that nobody can take back.
 fn private_stores(circuit: &Circuit, stores: &BTreeMap<NodeId, Move>) -> BTreeSet<NodeId> {
-    let is_at_risk = |edge: &&Edge<NodeId>| {
-        let roots = edge.lookups.iter().map(|(lookup, _)| lookup).filter(|lookup| lookup.parent.is_none());
-        roots.flat_map(|lookup| lookup.key.iter().chain(&lookup.window)).chain(edge.via.exprs()).any(can_run_away)
-    };
+    let is_own = |column| lookup_and_position(column).0.is_none();
+    let is_at_risk = |edge: &&Edge<NodeId>| over_facts(edge).any(|expr| can_run_away(expr, &is_own));
     let readers = circuit.values().flat_map(|part| &part.inputs).filter(|edge| stores.contains_key(&edge.from));
     readers.filter(is_at_risk).map(|edge| edge.from).collect()
 }
@@ -128,7 +134,8 @@ pub fn merge(circuit: &mut Circuit, coverage: &Coverage, running: impl IntoItera
     let mut stores: Vec<Store> = running.into_iter().filter_map(|id| Store::of(circuit, id)).collect();
     stores.sort_by_key(|store| (store.as_of, !store.is_complete, store.expiry.is_some(), store.id));
     let move_of = |(at, store): (usize, &Store)| {
-        let older = stores[..at].iter().find(|older| older.includes(store))?;
+        let read = LazyCell::new(|| store.read(circuit));
+        let older = stores[..at].iter().find(|older| older.table == store.table && older.includes(store, &read))?;
         let mut filter = None;
         if older.as_of != store.as_of {
             let first = coverage.first_epochs.get(&(store.as_of, store.table))?;
@@ -146,6 +153,29 @@ pub fn merge(circuit: &mut Circuit, coverage: &Coverage, running: impl IntoItera
         }
     }
     !moves.is_empty()
+}
+
+/// Has each store keep the columns that any store of its table is read for, since those readers may move to it.
+pub fn keep_columns(circuit: &mut Circuit, scaffolding: Option<&mut Circuit>, catalog: &Catalog) {
+    let stores = Vec::from_iter(circuit.keys().filter_map(|id| Store::of(circuit, *id)));
+    let mut read = BTreeMap::<TableId, BTreeSet<usize>>::new();
+    stores.iter().for_each(|store| read.entry(store.table).or_insert([EPOCH].into()).extend(store.read(circuit)));
+    let kept_by = |store: &Store| {
+        let now =
+            if catalog.coverage.whole.contains(&store.table) { CatalogVersion::default() } else { catalog.version };
+        let own = (0..store.positions.len()).filter(|column| read[&store.table].contains(&store.positions[*column]));
+        BTreeMap::from_iter(own.map(|column| (column, store.kept_since.get(&column).copied().unwrap_or(now))))
+    };
+    let kept = Vec::from_iter(stores.iter().map(|store| (store.id, kept_by(store))));
+    for circuit in [circuit].into_iter().chain(scaffolding) {
+        for (id, kept) in &kept {
+            if let Some(Task::Facts(Facts { retained: Some(retained), .. })) =
+                circuit.get_mut(id).map(|it| &mut it.task)
+            {
+                retained.kept_since.clone_from(kept);
+            }
+        }
+    }
 }
 
 /// Gives complete stores the columns that their tables get with the `new` catalog.

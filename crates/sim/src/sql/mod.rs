@@ -120,6 +120,10 @@ struct Client<'a> {
 /// Returns how many answers it has checked, once the storm is over and it has seen every view right.
 pub async fn use_cluster(world: &World, dice: Dice) -> usize {
     let mut client = Client::new(world, dice);
+    if world.scenario.workers % 2 == 1 {
+        // The views then run in a kernel, which drops the cells of its heavy keys at random.
+        client.catalog.strategy = freshet_plan::kernel::Strategy::AlwaysKernel;
+    }
     client.define(TABLES).await;
     let (mut made, mut checked) = (0, 0);
     while world.is_stormy() || made < VIEWS.len() {
