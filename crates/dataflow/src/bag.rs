@@ -8,7 +8,7 @@ use freshet_plan::{Placement, Type};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::lookup::IndexLayout;
 use freshet_rows::{Batch, Codec, Partitioner, Rows, varint};
-use freshet_state::{Key, Tables, Update};
+use freshet_state::{Key, Tables, Update, compare};
 
 /// Places a relation's rows by its key, so that a row stays in its vnode as it changes. Without one, by all columns.
 pub struct Placer {
@@ -76,7 +76,7 @@ impl Bag {
             (vnode, bytes, count)
         };
         let mut changes: Vec<Change> = records.iter().map(read).collect();
-        changes.sort_unstable();
+        changes.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| compare(a.1, b.1)));
         changes.dedup_by(|next, kept| {
             let same = (next.0, next.1) == (kept.0, kept.1);
             if same {

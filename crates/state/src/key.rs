@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use foldhash::quality::FixedState;
 use freshet_protocol::Vnode;
 
-use crate::order::compare;
+use crate::order::{compare, equal};
 
 /// How many keys to prefetch at once: enough to overlap their cache misses, and few enough to stay in the first cache.
 pub const PREFETCH_KEYS: usize = 64;
@@ -66,7 +66,7 @@ impl PartialOrd for Key<'_> {
 impl PartialEq for Key<'_> {
     #[inline]
     fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
+        self.hash == other.hash && self.vnode == other.vnode && equal(self.bytes, other.bytes)
     }
 }
 

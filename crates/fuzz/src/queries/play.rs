@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
 use freshet_plan::kernel::Strategy;
-use freshet_plan::{Catalog, Comparison, Expr, ExprKind, Function, Node, Op, Plan, Relation, Task, Type, Value};
+use freshet_plan::{
+    Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Node, Op, Plan, Relation, Task, Type, Value,
+};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Codec;
@@ -168,6 +170,12 @@ impl Player<'_> {
     fn count_plans(&mut self) {
         let nodes = &self.local.catalog().graph.nodes;
         let reads_kernel = |node: &Node| matches!(nodes[&node.inputs[0].node].task, Task::Kernel(_));
+        let is_join = |stream: freshet_plan::Stream| {
+            let input = &nodes[&stream.node];
+            let source = if matches!(input.task, Task::Select(_)) { &nodes[&input.inputs[0].node] } else { input };
+            matches!(source.task, Task::Op(Op::Join(_)))
+        };
+        let is_guarded = |test: &Expr| matches!(test.kind, ExprKind::Call(Function::Coalesce, _));
         let epoch = Expr::column(0, Type::Int8);
         let is_coverage = |test: &Expr| matches!(&test.kind, ExprKind::Call(Function::Compare(Comparison::GtEq), sides) if sides[0] == epoch);
         for node in nodes.values() {
@@ -186,6 +194,12 @@ impl Player<'_> {
                 Task::Op(Op::Closed(_)) => "windows that close",
                 Task::Stamp => "facts with their epochs",
                 Task::Op(Op::Join(_)) if node.reason.is_some() => "lookups by a general join",
+                Task::Op(Op::Join(join)) if join.kind != JoinKind::Semi && is_join(node.inputs[1]) => {
+                    "joins with joined dimensions"
+                }
+                Task::Op(Op::Join(join)) if join.condition.iter().flat_map(Expr::conjuncts).any(is_guarded) => {
+                    "bounds for values that can fail"
+                }
                 Task::Totals(_) if node.reason.is_some() => "deferred lookups",
                 Task::Totals(totals) if totals.only_counted => "distinct values that are only counted",
                 Task::Totals(totals) if totals.rankings.len() > 1 => "shared rankings",

@@ -126,6 +126,10 @@ fn idioms_equal_postgres() -> anyhow::Result<()> {
 #[test]
 fn rewritten_queries_equal_postgres() -> anyhow::Result<()> {
     let report = queries::run_rules(&seeds(30), &Server::start()?)?;
+    assert_clean(
+        &report,
+        &[("epochs of joins with joined dimensions", 10), ("epochs of bounds for values that can fail", 10)],
+    );
     assert_clean(&report, &[("queries", 500), ("answers compared: with rows", 2000)]);
     Ok(())
 }

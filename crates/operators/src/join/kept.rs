@@ -1,7 +1,7 @@
 //! Where one side's rows are kept.
 
 use freshet_protocol::Vnode;
-use freshet_state::{Bag, Index, Key, PREFETCH_KEYS, Rows};
+use freshet_state::{Bag, Index, Key, PREFETCH_KEYS, Rows, compare};
 
 use crate::change::Change;
 use crate::counts;
@@ -134,6 +134,18 @@ impl Kept<'_> {
             Kept::Unordered(bag) => bag.rows(key),
         }
     }
+}
+
+/// Leaves each row once, with the sum of its counts.
+pub fn add_up(rows: &mut Vec<(&[u8], i64)>) {
+    rows.sort_unstable_by(|a, b| compare(a.0, b.0));
+    rows.dedup_by(|next, kept| {
+        let is_same = next.0 == kept.0;
+        if is_same {
+            kept.1 = counts::add(kept.1, next.1);
+        }
+        is_same
+    });
 }
 
 /// Adds changes to a bag, whose counts would wrap around by themselves. It is quickest if those of one vnode are together.

@@ -15,7 +15,7 @@ use freshet_state::{Index, Key, Rows};
 
 use super::crossing::Move;
 use super::cursor::{Broadcast, Cursor, Leftovers};
-use super::kept::{FEW_ROWS, Kept, add_to_bag, append_to_index};
+use super::kept::{FEW_ROWS, Kept, add_to_bag, add_up, append_to_index};
 use super::matcher::{Matcher, Probed, Unmet, Visits};
 use super::place::Place;
 use super::shape::Shape;
@@ -298,9 +298,18 @@ impl<'a> Meeting<'a> {
         for chunk in std::mem::take(probes).chunks(kept.prefetch_keys()) {
             keys.clear();
             keys.extend(chunk.iter().map(|(_, key)| *key));
+            keys.dedup();
             kept.prefetch(&keys);
+            let (mut previous, mut are_few) = (None, false);
             for &(at, key) in chunk {
-                if !kept.few_rows(key, rows_max, &mut rows) {
+                if previous.replace(key) != Some(key) {
+                    are_few = kept.few_rows(key, rows_max, &mut rows);
+                    if are_few && shape.counts_matches && shape.sides[other].alone.is_some() {
+                        // All copies of a row have one count of matches.
+                        add_up(&mut rows);
+                    }
+                }
+                if !are_few {
                     // Without fuel, the key is filed in a later step. But a cursor must know its range.
                     if shape.sides[other].is_bounded() || matcher.admits(at, key, Span::ALL) {
                         probes.push((at, key));
@@ -342,13 +351,17 @@ impl<'a> Meeting<'a> {
     }
 
     fn apply_moves(&mut self, moves: &[Move], lanes: Option<&[Vnode]>, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let Kept::Ordered(left) = &self.rows[LEFT] else { unreachable!("a bound moves through ordered rows") };
+        for update in moves.iter().filter(|update| !update.spans.is_empty()) {
+            probes(update.changes[0].key, lanes).for_each(|key| self.rows[LEFT].file(key));
+        }
+        let left = &self.rows[LEFT];
         let changes: Vec<_> = moves.iter().flat_map(|update| update.changes).collect();
         let mut matcher =
             Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], &mut self.visits[RIGHT], out);
         for (at, change) in changes.iter().enumerate() {
             for span in &moves[at / 2].spans {
-                probes(change.key, lanes).try_for_each(|key| matcher.offer_span(at, key, left.rows(key), span))?;
+                probes(change.key, lanes)
+                    .try_for_each(|key| matcher.offer_span(at, key, left.filed_rows(key), span))?;
             }
         }
         let probed = matcher.finish()?;
@@ -382,6 +395,9 @@ impl<'a> Meeting<'a> {
             Kept::Unordered(_) if watches_keys => return self.store_watched(side, changes),
             Kept::Unordered(bag) => {
                 add_to_bag(bag, changes);
+                if counts_matches {
+                    self.note_first_matches(side, changes, matched);
+                }
                 return flips;
             }
         };
@@ -407,6 +423,20 @@ impl<'a> Meeting<'a> {
             }
         }
         flips
+    }
+
+    /// Records how many rows each appended change has matched, unless an earlier copy of its row has.
+    fn note_first_matches(&mut self, side: usize, changes: &[Change], matched: &[i64]) {
+        let matches = &mut self.matches[side];
+        let with_matches: Vec<_> = changes.iter().zip(matched).filter(|(_, matched)| **matched != 0).collect();
+        for chunk in with_matches.chunks(matches.prefetch_keys()) {
+            matches.prefetch(&Vec::from_iter(chunk.iter().map(|(change, _)| change.key)));
+            for (change, matched) in chunk {
+                if matches.rows(change.key).count(change.row) == 0 {
+                    matches.append(change.key, change.row, **matched);
+                }
+            }
+        }
     }
 
     /// As [`Meeting::store`], for a bag. It looks at each touched key before and after.

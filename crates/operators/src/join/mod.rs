@@ -27,7 +27,7 @@ use arrow::buffer::NullBuffer;
 use freshet_plan::{JoinKind, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-use freshet_state::{Key, Tables};
+use freshet_state::{Key, Tables, compare};
 
 use self::cursor::Broadcast;
 use self::hot::{HotKeys, Route};
@@ -40,7 +40,7 @@ pub use self::stored::StoredInput;
 use self::tag::{Inbox, Tag};
 use crate::change::Change;
 use crate::layout::Layout;
-use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake};
+use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, counts};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -125,7 +125,7 @@ impl Operator for Join {
         let encoded = this.layout.encode(&admitted, outbox);
         let nulls = self.strict_keys.iter().map(|key| encoded.key_columns[*key].nulls());
         let nulls = nulls.fold(None, |all, nulls| NullBuffer::union(all.as_ref(), nulls));
-        let mut bare_keys = Vec::new();
+        let mut bare_keys: Vec<Change> = Vec::new();
         for (at, (key, row, count)) in encoded.iter().enumerate() {
             if count == 0 {
                 continue;
@@ -135,7 +135,10 @@ impl Operator for Join {
                     Tag::NullKey.send(outbox, dealer.lane(key, row), side, key, row, count);
                 }
             } else if row.is_empty() {
-                bare_keys.push(Change { key: Key::new(Vnode::SHARED, key), row, count });
+                match bare_keys.last_mut() {
+                    Some(last) if compare(last.key.bytes(), key).is_eq() => last.count = counts::add(last.count, count),
+                    _ => bare_keys.push(Change { key: Key::new(Vnode::SHARED, key), row, count }),
+                }
             } else {
                 self.send(side, (key, row, count), &mut dealer, outbox);
             }

@@ -80,10 +80,9 @@ impl Shape {
         left.order.is_none() && right.alone.is_none() && (left.alone.is_none() || !self.counts_matches)
     }
 
-    /// Whether even a key with few rows needs them in order: to count each row's matches, or for a bound to move through them.
+    /// Whether even a key with few rows needs them in order, to tell when a row's last copy goes and its matches with it.
     pub fn always_needs_order(&self, side: usize) -> bool {
-        let this = &self.sides[side];
-        this.alone.is_some() && self.condition.is_some() || side == LEFT && self.mover.is_some()
+        self.counts_matches && self.sides[side].alone.is_some() && !self.sides[side].append_only
     }
 
     /// Whether a watermark might let it forget rows.
