@@ -80,7 +80,11 @@ fn flushed_tables(edit: &RunEdit) -> Vec<TableName> {
 
 /// `is_stored` says whether the vnode's sorted runs may hold some of the table.
 fn apply(stretches: &[Stretch], vnode: Vnode, shard: &mut Shard, is_stored: bool, scratch: &mut Vec<u8>) {
-    let table = stretches[0].table;
+    let mut table = stretches[0].table;
+    if stretches.iter().any(Stretch::is_from_log) {
+        // It is a bag that is stored as an index.
+        table = TableName::new(table.node(), Kind::Bag, table.slot());
+    }
     let is_new = shard.is_empty() && table.kind() != Kind::Bag;
     if is_new {
         // Enough if every record has a key of its own.

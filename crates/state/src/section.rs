@@ -139,6 +139,11 @@ impl<'a> Stretch<'a> {
         Ok(Stretch { table, records: &start[..start.len() - input.0.len()], len })
     }
 
+    /// Whether a bag's log has written it, as only that uses the short form.
+    pub fn is_from_log(&self) -> bool {
+        self.records.first().is_some_and(|tag| *tag >= tag::SHORT_ADD)
+    }
+
     pub fn records(&self) -> impl Iterator<Item = Record<'a>> + use<'a> {
         let mut input = Reader(self.records);
         std::iter::from_fn(move || Record::read(&mut input))

@@ -14,6 +14,8 @@ const STORED_COPIES_MAX: i128 = 1 << 62;
 
 /// A key with no more rows than this is read in one go, and in no order.
 pub const FEW_ROWS: usize = 32;
+/// A step can't end among rows that are in no order, so they must not be larger than this.
+const UNORDERED_BYTES_MAX: usize = 256 << 10;
 
 /// A bag is much cheaper to write. It puts a key's rows in order only when they are many, and are read.
 pub enum Kept<'a> {
@@ -78,9 +80,11 @@ impl Kept<'_> {
     pub fn few_rows<'s>(&'s self, key: Key, rows_max: usize, rows: &mut Vec<(&'s [u8], i64)>) -> bool {
         rows.clear();
         let Kept::Unordered(bag) = self else { return false };
+        let mut bytes = 0;
         bag.find(key, |row, count| {
             rows.push((row, count));
-            count > 0 && rows.len() <= rows_max
+            bytes += row.len();
+            count > 0 && rows.len() <= rows_max && (bytes <= UNORDERED_BYTES_MAX || rows.len() == 1)
         })
     }
 

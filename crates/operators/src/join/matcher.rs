@@ -52,6 +52,14 @@ pub struct Probed {
     pub unmet: Vec<Unmet>,
 }
 
+impl Probed {
+    /// Takes in what further probes for the same changes have found.
+    pub fn add(&mut self, more: Probed) {
+        self.matched.iter_mut().zip(more.matched).for_each(|(sum, more)| *sum = counts::add(*sum, more));
+        self.unmet.extend(more.unmet);
+    }
+}
+
 fn fuel_rows(out: &dyn Emit) -> u64 {
     if out.has_fuel() { out.fuel().rows } else { 0 }
 }

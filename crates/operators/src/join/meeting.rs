@@ -9,9 +9,11 @@
 use std::collections::BTreeSet;
 use std::ops::Bound::{Included, Unbounded};
 
+use foldhash::fast::FixedState;
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
 use freshet_state::{Index, Key, Rows};
+use hashbrown::HashMap;
 
 use super::crossing::Move;
 use super::cursor::{Broadcast, Cursor, Leftovers};
@@ -30,6 +32,8 @@ use crate::{Context, Emit, OverBudget, Watermarks, counts};
 const SCAN_BYTES_MAX: usize = 128;
 /// The same for rows that would first have to be put in order.
 const SCAN_ROWS_MAX: usize = 12;
+/// Up to so many rows, it does not pay to put a key in order for one or two changes.
+const LONE_ROWS_MAX: usize = 1024;
 
 /// Up to so many broadcast changes meet all vnodes in one go, and leave a cursor for each that they do not get to.
 const FEW_CHANGES: usize = 8;
@@ -272,27 +276,32 @@ impl<'a> Meeting<'a> {
             }
         }
         if let Kept::Unordered(_) = self.rows[other] {
-            probed = self.probe_small_keys(side, changes, &mut rest, out)?;
+            let is_bounded = shape.sides[other].is_bounded();
+            probed =
+                self.probe_unordered(side, changes, &mut rest, if is_bounded { SCAN_ROWS_MAX } else { FEW_ROWS }, out)?;
+            if !is_bounded && !rest.is_empty() && out.fuel().rows > LONE_ROWS_MAX as u64 {
+                let mut lone = take_lone(&mut rest);
+                probed.add(self.probe_unordered(side, changes, &mut lone, LONE_ROWS_MAX, out)?);
+                rest.extend(lone);
+            }
         }
         if !rest.is_empty() {
-            let Probed { matched, unmet } = self.probe_in_order(side, changes, &rest, out)?;
-            probed.matched.iter_mut().zip(matched).for_each(|(sum, more)| *sum = counts::add(*sum, more));
-            probed.unmet.extend(unmet);
+            probed.add(self.probe_in_order(side, changes, &rest, out)?);
         }
         Ok(probed)
     }
 
-    /// Each of the `probes` is a change's position, and a key for it to look up. Those that find many rows are left in the list.
-    fn probe_small_keys<'k>(
+    /// Each of the `probes` is a change's position, and a key for it to look up. Those that find more than `rows_max` rows stay in the list.
+    fn probe_unordered<'k>(
         &mut self,
         side: usize,
         changes: &[Change<'k>],
         probes: &mut Vec<(usize, Key<'k>)>,
+        rows_max: usize,
         out: &mut dyn Emit,
     ) -> Result<Probed, OverBudget> {
         let (shape, other) = (self.shape, 1 - side);
         self.rows[other].prepare(probes.iter().map(|(_, key)| *key));
-        let rows_max = if shape.sides[other].is_bounded() { SCAN_ROWS_MAX } else { FEW_ROWS };
         let (kept, mut keys, mut rows) = (&self.rows[other], Vec::new(), Vec::new());
         let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], &mut self.visits[side], out);
         for chunk in std::mem::take(probes).chunks(kept.prefetch_keys()) {
@@ -537,6 +546,13 @@ impl<'a> Meeting<'a> {
             }
         }
     }
+}
+
+/// Takes out the probes whose keys have no more than the two that an edit makes.
+fn take_lone<'k>(probes: &mut Vec<(usize, Key<'k>)>) -> Vec<(usize, Key<'k>)> {
+    let mut counts = HashMap::<Key, usize, FixedState>::default();
+    probes.iter().for_each(|(_, key)| *counts.entry(*key).or_default() += 1);
+    probes.extract_if(.., |(_, key)| counts[key] <= 2).collect()
 }
 
 /// Offers each of these changes the rows that its bounds allow, among the many that the other side has under its key.
