@@ -42,7 +42,7 @@ async def runaway_views(cluster, traffic, rng):
         await sleep(rng.uniform(0, 1))
         await cluster.crash(victim, seconds=1)
         async with asyncio.timeout(60):
-            while not (names := await stopped(traffic) | (await stuck(traffic) if view == "spins" else set())):
+            while not (names := await stopped(traffic) | await stuck(traffic)):
                 await sleep(0.2)
         if names != {view}:
             traffic.record.breach("stops", f"{view} ran away, and {names} were stopped or left behind")

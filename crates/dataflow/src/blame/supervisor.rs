@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use freshet_protocol::engine::Halt;
 use freshet_protocol::fork::{Fork, ForkCause};
@@ -80,6 +80,8 @@ struct Supervisor {
     probe: Arc<Probe>,
     wiring: Arc<Wiring>,
     epoch: Epoch,
+    /// When the stage began, unless time is simulated.
+    began: Option<Instant>,
     cpu: Account,
     /// Of this stage alone. What earlier ones have kept is in the meter.
     memory: Charges,
@@ -131,6 +133,7 @@ pub fn supervise<T>(
         probe: probe.clone(),
         wiring: wiring.clone(),
         epoch,
+        began: limits.simulated_step.is_none().then(Instant::now),
         cpu: account,
         memory: Charges::new(),
         allocated: 0,
@@ -315,9 +318,12 @@ impl Supervisor {
     /// What to fork off, if the user is past its allowance and any view is itself the cause.
     fn costly(&self, user: &User, charges: &Charges) -> Option<Vec<ViewId>> {
         // The pairs of an exploding join are out of all proportion to the rows that it has read.
-        let rows =
-            if user.join.is_some() && self.probe.exploding.load(Relaxed) > 0 { 0 } else { self.probe.reads.rows() };
-        let allowance = u64::try_from(self.limits.cpu_allowance(self.epoch, rows).as_nanos()).ok()?;
+        let explodes = user.join.is_some() && self.probe.exploding.load(Relaxed) > 0;
+        let rows = if explodes { 0 } else { self.probe.reads.rows() };
+        let allowance = self.limits.cpu_allowance(self.epoch, rows);
+        // If the lane has only a part of a core, the other views have waited that long well before it has used as much.
+        let is_overdue = explodes && self.began.is_some_and(|began| began.elapsed() > allowance);
+        let allowance = u64::try_from(allowance.as_nanos()).ok()? / if is_overdue { 2 } else { 1 };
         let (views, amount) = match (user.join, &user.culprit) {
             _ if user.amount <= allowance => return None,
             (Some(join), _) if let Some(narrowing) = self.narrowing(join) => return Some(narrowing),

@@ -196,6 +196,16 @@ impl Scene {
         self.run("INSERT INTO ports VALUES (1, repeat('x', 400000))").await;
     }
 
+    /// Has the view `story` make 10 GB of one partition, which no step can divide.
+    async fn lengthen_the_story(&mut self) {
+        self.run(
+            "CREATE TABLE t (id INT, body TEXT); CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t;
+             CREATE MATERIALIZED VIEW story AS SELECT string_agg(body, ',') OVER (ORDER BY id) FROM t",
+        )
+        .await;
+        self.run("INSERT INTO t SELECT generate_series(1, 10000), repeat('x', 200)").await;
+    }
+
     /// Stands in for the kernel's out-of-memory killer.
     async fn kill_large_workers_until_a_stop(&mut self) {
         let client = self.cluster.client();
@@ -437,8 +447,8 @@ async fn the_epoch_after_a_very_large_one_stops_no_view() {
 async fn a_worker_stays_within_its_budget_while_a_runaway_is_found_although_it_has_disk_to_spare() {
     let mut scene = Scene::with_disk(1, "256MiB", "8GiB", "1h").await;
     within_budget(scene.cluster.process_id("w1").unwrap(), 256, async {
-        scene.widen_the_dimension().await;
-        assert_eq!(scene.stops().await, ["named out_of_memory"]);
+        scene.lengthen_the_story().await;
+        assert_eq!(scene.stops().await, ["story out_of_memory"]);
     })
     .await;
     assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
@@ -497,10 +507,11 @@ async fn a_view_that_only_shares_an_exploding_join_goes_on_and_keeps_what_it_cov
 }
 
 #[tokio::test]
-async fn a_wide_dimension_row_stops_the_view_that_copies_it() {
-    let mut scene = Scene::new(2, "64MiB", "1h").await;
+async fn a_wide_dimension_row_forks_the_view_that_copies_it() {
+    let mut scene = Scene::new(2, "64MiB", "2s").await;
     scene.widen_the_dimension().await;
-    assert_eq!(scene.stops().await, ["named out_of_memory"]);
+    assert!(scene.forked().await.contains(&"named".to_owned()));
+    scene.run("DROP MATERIALIZED VIEW named").await;
     assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
     scene.cluster.check_alive().unwrap();
 }
@@ -508,13 +519,7 @@ async fn a_wide_dimension_row_stops_the_view_that_copies_it() {
 #[tokio::test]
 async fn a_window_whose_results_grow_with_its_frame_is_stopped_before_it_kills_a_worker() {
     let mut scene = Scene::new(1, "64MiB", "1h").await;
-    scene
-        .run(
-            "CREATE TABLE t (id INT, body TEXT);
-             CREATE MATERIALIZED VIEW story AS SELECT string_agg(body, ',') OVER (ORDER BY id) FROM t",
-        )
-        .await;
-    scene.run("INSERT INTO t SELECT generate_series(1, 5000), repeat('x', 200)").await;
+    scene.lengthen_the_story().await;
     assert_eq!(scene.stops().await, ["story out_of_memory"]);
     assert!(resident_mib(scene.cluster.process_id("w1").unwrap()) < 1000);
 }
@@ -553,8 +558,8 @@ async fn a_worker_whose_operator_aborts_names_the_view_and_starts_afresh() {
     let worker = scene.cluster.process_id("w1").unwrap();
     let limit = Rlimit { current: Some(3 << 30), maximum: None };
     prlimit(Pid::from_raw(worker as i32), Resource::As, limit).unwrap();
-    scene.widen_the_dimension().await;
-    assert_eq!(scene.stops().await, ["named internal_error"]);
+    scene.lengthen_the_story().await;
+    assert_eq!(scene.stops().await, ["story internal_error"]);
     scene.cluster.check_alive().unwrap();
 }
 
