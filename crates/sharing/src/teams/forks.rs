@@ -64,7 +64,11 @@ pub(crate) fn may_skip(catalog: &Catalog, team: &TeamId, views: &[ViewId]) -> bo
         let replicas = catalog.serving_replicas(*view);
         replicas.len() > 1 && replicas.iter().any(|replica| replica.team == *team)
     };
-    !tasks.any(|task| matches!(task, Task::Stamp | Task::Op(Op::Late(_)))) && !views.iter().any(is_served_twice)
+    let goes_by_arrival = |task: &Task| match task {
+        Task::Op(Op::Table(id)) => catalog.tables.get(id).is_some_and(|it| it.expiry.is_some() || it.history.is_some()),
+        _ => matches!(task, Task::Stamp | Task::Op(Op::Late(_))),
+    };
+    !tasks.any(goes_by_arrival) && !views.iter().any(is_served_twice)
 }
 
 /// Watches for how long each fork has been cheap.
