@@ -60,7 +60,7 @@ impl Gateway {
         let is_wanted = statements.iter().any(|statement| matches!(statement.tag(), "CREATE SINK" | "ALTER SINK"));
         let Some(check) = self.sinks.check.get().and_then(Weak::upgrade).filter(|_| is_wanted) else { return Ok(()) };
         let Some((before, mut after)) = self.propose(running, statements).await? else { return Ok(()) };
-        if after.pending.as_ref().is_some_and(|pending| pending.version == after.version) {
+        if after.stages_request() {
             after = running.compute(move || Ok(freshet_sql::swap(&mut after).map(|()| after)?)).await?;
         }
         for (name, sink) in after.sinks.by_name.into_iter().filter(|(_, sink)| sink.run.is_ok()) {
@@ -75,8 +75,7 @@ impl Gateway {
     /// The older views that a draft gives to sinks, and that the sinks' teams do not compute yet, each with that team.
     /// A sink would miss their changes until then. `before` are the sinks of the draft's base.
     pub(crate) fn views_that_sinks_lack(&self, before: &Sinks, draft: &Catalog) -> Result<Vec<(ViewId, TeamId)>> {
-        let is_staged = draft.pending.as_ref().is_some_and(|pending| pending.version == draft.version);
-        let mut swapped = is_staged.then(|| draft.clone());
+        let mut swapped = draft.stages_request().then(|| draft.clone());
         swapped.as_mut().map_or(Ok(()), freshet_sql::swap)?;
         let (sealed, mut lacking) = (self.uplink.cluster().newest().unwrap_or_default(), Vec::new());
         for sink in swapped.as_ref().unwrap_or(draft).sinks.by_name.values().filter(|sink| sink.run.is_ok()) {

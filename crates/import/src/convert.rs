@@ -94,6 +94,10 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 
     tree.edit("Catalog", |catalog| catalog.take("script").map(drop))?;
     tree.edit("PendingSwap", |pending| pending.add("runner", NONE))?;
+    tree.edit("Catalog", |catalog| {
+        let pending: Option<freshet_plan::PendingSwap> = catalog.take("pending")?.into_type()?;
+        catalog.add("pending", Vec::from_iter(pending))
+    })?;
 
     tree.edit("Graph", |graph| graph.add("crowded", EMPTY))?;
     // No plan depends on statistics any more. A replan that they have begun goes on.

@@ -39,8 +39,9 @@ pub struct Catalog {
     /// The names that tables and views had before they were renamed, for live queries, each with the version since which
     /// it has meant that relation. A query may read any kind of relation, so a name stays here only until any takes it.
     pub vacated_names: BTreeMap<String, (Relation, CatalogVersion)>,
-    /// A request that replaces views. It takes effect once the new views have been backfilled.
-    pub pending: Option<PendingSwap>,
+    /// The requests that replace views, oldest first. Each takes effect once its new views have been backfilled. None
+    /// changes what another one reads or changes.
+    pub pending: Vec<PendingSwap>,
     /// The latest replacements and moves that were given up, by the versions in which they began.
     pub given_up: BTreeMap<CatalogVersion, GivenUp>,
     /// The views that stayed stopped when a view that they read was resumed, because a backfill would have cost them
@@ -408,9 +409,14 @@ impl Catalog {
         if let [only] = alike[..] { self.describe(only).0 } else { name }
     }
 
-    /// Whether the relation belongs to the [`PendingSwap`], so that no statement can use it yet.
+    /// Whether the relation belongs to a [`PendingSwap`], so that no statement can use it yet.
     pub fn is_staged(&self, relation: Relation) -> bool {
-        self.pending.as_ref().is_some_and(|pending| pending.staged.contains(&relation))
+        self.pending.iter().any(|pending| pending.staged.contains(&relation))
+    }
+
+    /// Whether this very version stages a request, which is then the last of [`Catalog::pending`].
+    pub fn stages_request(&self) -> bool {
+        self.pending.last().is_some_and(|pending| pending.version == self.version)
     }
 
     /// Whether the relation can be found by its name, since it is neither staged nor [nameless](Definition::is_nameless).

@@ -51,6 +51,12 @@ pub struct PendingSwap {
     pub stopped_before: BTreeMap<ViewId, Vec<Name>>,
 }
 
+impl PendingSwap {
+    pub fn changes_tables(&self) -> bool {
+        self.changed.iter().any(|it| matches!(it, Relation::Table(_)))
+    }
+}
+
 /// A view's [`crate::Materialized::pools`] before a pending request and after it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StagedMove {

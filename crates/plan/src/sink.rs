@@ -21,7 +21,7 @@ impl crate::Catalog {
     ///
     /// It does nothing while a request is staged, since that may yet create a sink which belongs to the other cluster.
     pub fn adopt_sinks(&mut self, cluster: u64) -> bool {
-        self.pending.is_none() && self.sinks.adopt(cluster)
+        self.pending.is_empty() && self.sinks.adopt(cluster)
     }
 }
 

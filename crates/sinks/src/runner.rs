@@ -144,7 +144,10 @@ impl Runner<'_> {
                 self.target.advance(Position::end_of(span.upto), 0);
             }
             let is_in_gap = outstanding.survey.gaps.iter().any(|gap| gap.end.is_none());
-            self.report(is_in_gap.then(|| "a view that it sends is in error, stopped or being backfilled".to_owned()));
+            self.report(
+                is_in_gap
+                    .then(|| "a view that it sends is in error, stopped, forked off or being backfilled".to_owned()),
+            );
             if span.map(|span| span.upto) == outstanding.ready {
                 tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))
                     .await;

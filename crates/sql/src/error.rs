@@ -98,7 +98,7 @@ impl From<ParserError> for Error {
 }
 
 impl Condition {
-    pub(crate) fn error(self, message: impl Into<String>) -> Error {
+    pub fn error(self, message: impl Into<String>) -> Error {
         Error::new(self, message)
     }
 

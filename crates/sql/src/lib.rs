@@ -26,7 +26,7 @@ pub use command::*;
 use define::Definer;
 pub use define::infer::{ForeignTable, Question};
 pub use define::policy_indexes::PolicyIndexes;
-pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap};
+pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap, swap_request};
 pub use environment::{Environment, Evaluate};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;

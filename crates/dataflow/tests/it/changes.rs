@@ -177,7 +177,7 @@ fn dropping_a_staged_view_abandons_the_request() {
         local.define(&format!("DROP MATERIALIZED VIEW \"{staged}\""));
         local.insert("t", &[[2]]);
         local.settle();
-        assert_eq!((local.catalog().views.len(), &local.catalog().pending), (2, &None));
+        assert_eq!((local.catalog().views.len(), local.catalog().pending.len()), (2, 0));
         assert_eq!(local.select("w").unwrap(), [[1], [2]]);
     }
 }

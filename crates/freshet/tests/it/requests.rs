@@ -110,7 +110,12 @@ async fn refused_move_applies_the_rest_no_more() {
     for (request, code) in [
         ("ALTER MATERIALIZED VIEW reader SET (pool = 'adhoc')", "view_stopped"),
         ("TRUNCATE t; ALTER MATERIALIZED VIEW reader SET (pool = 'adhoc')", "replacement_failed"),
-        ("CREATE OR REPLACE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS TABLE twice", "replacement_failed"),
+        // The query is unchanged, so this is a move.
+        ("CREATE OR REPLACE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS TABLE twice", "view_stopped"),
+        (
+            "CREATE OR REPLACE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT count + 1 AS count FROM twice",
+            "replacement_failed",
+        ),
     ] {
         assert_eq!(scene.ask(request).await, Err(code.to_owned()), "{request}");
         assert_eq!(scene.views().await, before, "{request}");
@@ -236,6 +241,11 @@ async fn stalled_pool_holds_up_create_no_more() {
             soon(&create, scene.cluster.client_of(gateway).sql(&create)).await.unwrap();
         }
         assert_eq!(scene.run(&format!("TABLE v{round}")).await, json!([[7]]));
+        let replace = format!("CREATE OR REPLACE MATERIALIZED VIEW v{round} AS SELECT sum(n) + 1 AS sum FROM u");
+        for change in [replace, format!("ALTER TABLE u ADD COLUMN c{round} INT")] {
+            soon(&change, scene.client.sql(&change)).await.unwrap();
+        }
+        assert_eq!(scene.run(&format!("TABLE v{round}")).await, json!([[8]]));
         assert!(!request.is_finished(), "{sql}");
         scene.cluster.resume(&scene.worker).unwrap();
         assert_eq!(soon("the reply", request).await.unwrap(), 200, "{sql}");

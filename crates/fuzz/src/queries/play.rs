@@ -250,7 +250,7 @@ impl Player<'_> {
         let watched: Vec<String> = self.watches.keys().map(name).collect();
         let statements = freshet_sql::parse(&format!("TRUNCATE {}", self.scenario.tables[table].name))?;
         self.local.alter(|catalog| freshet_sql::define_or_stage(catalog, &statements))?;
-        if self.local.catalog().pending.is_some() {
+        if !self.local.catalog().pending.is_empty() {
             self.seal(0)?;
             self.finish_build()?;
             self.compare()?;

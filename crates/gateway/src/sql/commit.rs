@@ -209,8 +209,7 @@ impl Commit {
     /// The batch that goes with this change of the catalog. There is none unless that puts the transaction's DDL into
     /// effect: the change may only stage it, or give it up.
     pub async fn offer_with(&mut self, old: &Catalog, new: &Catalog) -> Result<Option<Batch>> {
-        let staged =
-            |it: &Catalog| it.pending.as_ref().filter(|it| it.runner == Some(self.runner)).map(|it| it.version);
+        let staged = |it: &Catalog| it.pending.iter().find(|it| it.runner == Some(self.runner)).map(|it| it.version);
         let is_given_up = |request| !matches!(new.outcome(request), freshet_plan::Outcome::Applied);
         if staged(new).is_some() || staged(old).is_some_and(is_given_up) {
             return Ok(None);

@@ -76,7 +76,7 @@ struct Planned {
 
 impl Planned {
     fn of(defined: Defined, found: BTreeSet<ViewId>, catalog: &Catalog) -> Planned {
-        let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == catalog.version);
+        let staged = catalog.stages_request().then_some(catalog.version);
         let begun_in = |view| catalog.pools.moves.get(view).map(|it| it.version).or(staged);
         let moves = defined.placed.iter().filter_map(|view| Some((*view, begun_in(view)?))).collect();
         Planned { defined, found, staged, moves, for_sinks: Vec::new() }
@@ -130,7 +130,13 @@ impl Gateway {
                     .map(|(id, _)| *id)
                     .collect();
             }
-            if let Some(pending) = catalog.pending.as_mut().filter(|pending| pending.version == catalog.version) {
+            if catalog.stages_request()
+                && let Some((pending, others)) = catalog.pending.split_last_mut()
+            {
+                // A transaction's writes are encoded for the tables as they are now.
+                if runner.is_some() && others.iter().any(|it| it.changes_tables()) {
+                    return Err(Condition::SWAP_PENDING.error("another request is changing tables").into());
+                }
                 pending.runner = runner;
             }
             let has_changed = defined.has_changed;

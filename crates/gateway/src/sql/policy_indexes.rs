@@ -50,7 +50,7 @@ impl Gateway {
     /// indexes, and no reply to DDL.
     fn due_indexes(&self, catalog: &Catalog) -> (PolicyIndexes, bool) {
         // A request that is staged must find the catalog as it left it.
-        let mut due = if catalog.pending.is_none() { PolicyIndexes::of(catalog) } else { PolicyIndexes::default() };
+        let mut due = if catalog.pending.is_empty() { PolicyIndexes::of(catalog) } else { PolicyIndexes::default() };
         let cluster = self.uplink.cluster();
         let (sealed, status) = (cluster.newest(), cluster.status());
         let has_postponed = due.postpone(catalog, |pool| {

@@ -61,8 +61,8 @@ impl Gateway {
         let swap = move |catalog: &mut Catalog| {
             let Some(pending) = pending_since(catalog, request) else { return Ok(false) };
             match gateway.stop_that_fails(catalog, pending) {
-                Some(reason) => freshet_sql::abandon_swap(catalog, reason),
-                None if gateway.is_built(catalog, pending) => freshet_sql::swap(catalog)?,
+                Some(reason) => freshet_sql::abandon_swap(catalog, request, reason),
+                None if gateway.is_built(catalog, pending) => freshet_sql::swap_request(catalog, request)?,
                 None => return Ok(false),
             }
             Ok(true)
@@ -78,7 +78,7 @@ impl Gateway {
         let abandon = move |catalog: &mut Catalog| {
             let is_pending = pending_since(catalog, request).is_some();
             if is_pending {
-                freshet_sql::abandon_swap(catalog, reason.clone());
+                freshet_sql::abandon_swap(catalog, request, reason.clone());
             }
             Ok(is_pending)
         };
@@ -91,7 +91,7 @@ impl Gateway {
         loop {
             let catalog = &self.delivery.catalogs().newest().await?.catalog;
             let Some(pending) = pending_since(catalog, request) else { return Ok(()) };
-            if self.is_built(catalog, pending) || self.stop_that_fails(catalog, pending).is_some() {
+            if self.is_due(catalog, pending) {
                 return Ok(());
             }
             let built = async {
@@ -101,6 +101,10 @@ impl Gateway {
             };
             timeout(CHECK_INTERVAL, built).await.ok();
         }
+    }
+
+    fn is_due(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
+        self.is_built(catalog, pending) || self.stop_that_fails(catalog, pending).is_some()
     }
 
     fn is_built(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
@@ -127,31 +131,34 @@ impl Gateway {
 
     /// Finishes the swaps that other gateways have left pending. It never ends.
     pub(crate) async fn watch_swaps(self) {
+        let mut due = BTreeSet::new();
         loop {
             sleep(TAKEOVER_INTERVAL).await;
             let Ok(version) = self.delivery.catalogs().newest().await else { continue };
-            let Some(pending) = &version.catalog.pending else { continue };
-            if let Some(runner) = pending.runner {
-                if self.uplink.is_gone(runner).await == Ok(true) {
-                    // If this fails, it is tried again in the next round.
-                    self.give_up(pending.version, "its gateway or its client was gone".into()).await.ok();
+            let due_before = std::mem::take(&mut due);
+            for pending in &version.catalog.pending {
+                if let Some(runner) = pending.runner {
+                    if self.uplink.is_gone(runner).await == Ok(true) {
+                        // If this fails, it is tried again in the next round.
+                        self.give_up(pending.version, "its gateway or its client was gone".into()).await.ok();
+                    }
+                } else if self.is_due(&version.catalog, pending) {
+                    due.insert(pending.version);
                 }
-                continue;
             }
-            let finish = async {
-                self.until_swap_is_due(pending.version).await?;
-                sleep(TAKEOVER_INTERVAL).await;
-                self.finish_swap(&self.start_statement(&Grant::default())?, pending.version, None).await?
-            };
-            if let Err(error) = finish.await {
-                tracing::warn!(version = %pending.version, "a pending replacement of views did not succeed: {error}");
+            for &version in due.intersection(&due_before) {
+                let finish =
+                    async { self.swap_or_give_up(&self.start_statement(&Grant::default())?, version, None).await };
+                if let Err(error) = finish.await {
+                    tracing::warn!(%version, "a pending replacement of views did not succeed: {error}");
+                }
             }
         }
     }
 }
 
 fn pending_since(catalog: &Catalog, request: CatalogVersion) -> Option<&PendingSwap> {
-    catalog.pending.as_ref().filter(|pending| pending.version == request)
+    catalog.pending.iter().find(|pending| pending.version == request)
 }
 
 /// The view whose pools this one is in: itself, unless it is the index of a view.

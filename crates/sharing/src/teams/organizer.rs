@@ -301,7 +301,7 @@ impl<'a> Pool<'a> {
             Step::Unburden(_) => self.statuses().any(|team| team.is_building),
             _ => self.first.is_building,
         };
-        has_room && !is_building && self.catalog.pending.is_none() && self.statuses().all(is_well)
+        has_room && !is_building && self.catalog.pending.is_empty() && self.statuses().all(is_well)
     }
 
     /// The heaviest comes first.

@@ -218,7 +218,7 @@ impl Client<'_> {
             }
             self.pause().await;
             // `swap_in` takes the tables as they are afterwards for those at the swap's epoch. Runs with stops don't use it.
-            if new.pools.teams.made > 0 && (old.pending.is_none() || self.expects_stops) {
+            if new.pools.teams.made > 0 && (old.pending.is_empty() || self.expects_stops) {
                 self.write().await;
             }
         };

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_plan::{
     Catalog, Column, GivenUp, PendingSwap, Relation, StagedMove, Stops, Table, View, assigned_pools, staged_name,
 };
-use freshet_protocol::{Name, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 
 use super::Definer;
 use crate::{Condition, Error, Result, Statement, parse_stored};
@@ -38,15 +38,20 @@ pub fn define_or_stage(catalog: &mut Catalog, statements: &[Statement]) -> Resul
     Ok(define_request(catalog, statements, &Stops::default())?.has_changed)
 }
 
-/// As [`crate::define`], but statements that replace a materialized view are staged: they then set [`Catalog::pending`], and
+/// As [`crate::define`], but statements that replace a materialized view are staged: they then join [`Catalog::pending`], and
 /// take effect with [`swap`].
 ///
-/// While a swap is pending, only `DROP` and those that create something which the swap leaves alone are applied. Others
-/// fail with [`Condition::SWAP_PENDING`].
+/// While swaps are pending, only `DROP` and requests that are independent of them are taken. Others fail with
+/// [`Condition::SWAP_PENDING`].
 pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
-    if catalog.pending.is_some() {
-        return Ok(Defined { has_changed: define_beside_swap(catalog, statements, stops)?, ..Defined::default() });
+    if catalog.pending.is_empty() {
+        apply_or_stage(catalog, statements, stops)
+    } else {
+        define_beside_swaps(catalog, statements, stops)
     }
+}
+
+fn apply_or_stage(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
     let may_replace = statements.iter().any(|statement| !statement.only_creates() && !is_drop(statement));
     let before = may_replace.then(|| catalog.clone());
     let mut definer = Definer::new(catalog);
@@ -102,37 +107,58 @@ fn changed<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = 
 
 /// Applies the statements that are allowed while a swap is pending. `DROP` is among them because it may be the only way
 /// out of a backfill that never ends. If the swap can't be made after them, it is given up.
-fn define_beside_swap(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<bool> {
+fn define_beside_swaps(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
     let is_harmless = |statement: &Statement| is_drop(statement) || statement.tag() == "CREATE TABLE";
     if !statements.iter().all(is_harmless) {
-        let created =
-            statements.iter().all(Statement::only_creates).then(|| create_beside_swap(catalog, statements, stops));
-        return created.flatten().ok_or_else(|| Condition::SWAP_PENDING.error("another request is replacing views"));
+        return define_if_independent(catalog, statements, stops)
+            .ok_or_else(|| Condition::SWAP_PENDING.error("another request is replacing views"));
     }
     let has_changed = crate::define(catalog, statements)?;
-    if has_changed && let Err(error) = swap(&mut catalog.clone()) {
-        abandon_swap(catalog, error.message);
+    for request in Vec::from_iter(catalog.pending.iter().map(|pending| pending.version)) {
+        if has_changed && let Err(error) = swap_request(&mut catalog.clone(), request) {
+            abandon_swap(catalog, request, error.message);
+        }
     }
-    Ok(has_changed)
+    Ok(Defined { has_changed, ..Defined::default() })
 }
 
-/// Applies the statements if they mean the same before and after the pending swap, and tells whether anything changed.
-fn create_beside_swap(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Option<bool> {
-    let (pending, mut after) = (catalog.pending.as_ref().expect("a swap is pending"), catalog.clone());
-    let mut definer = Definer::new(&mut after);
-    definer.stops = stops.clone();
-    let has_changed = definer.apply_all(statements).ok()?;
-    swap(&mut after.clone()).ok()?;
+/// Applies or stages the statements, if they and each pending request mean the same whichever comes first.
+fn define_if_independent(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Option<Defined> {
+    let mut after = catalog.clone();
+    let defined = apply_or_stage(&mut after, statements, stops).ok()?;
+    let own = after.pending.get(catalog.pending.len());
+    let mut changes = own.map_or_else(|| changed(catalog, &after).collect(), |own| own.changed.clone());
+    changes.extend(defined.resumed.iter().copied().map(Relation::Table));
+    let made = after.views.range(ViewId(catalog.next_id)..).map(|(id, _)| Relation::View(*id));
+    let reads = after.relations_behind(made.chain(changes.iter().copied()));
+    for pending in &catalog.pending {
+        let is_in_its_way = !changes.is_disjoint(&catalog.relations_behind(&pending.staged | &pending.changed))
+            || names_any(catalog, &parse_stored(pending).ok()?, &changes)
+            // A transaction's writes are encoded for the tables as they were.
+            || pending.runner.is_some() && changes.iter().any(|it| matches!(it, Relation::Table(_)));
+        let depends_on_it = names_any(catalog, statements, &pending.changed)
+            || own.is_some() && !reads.is_disjoint(&pending.changed)
+            // A table that is being widened has columns that may be taken back.
+            || pending.widened.iter().any(|(table, _)| reads.contains(&Relation::Table(*table)));
+        if is_in_its_way || depends_on_it {
+            return None;
+        }
+        let (theirs, own) = (Some(pending.version), own.map(|own| own.version));
+        for order in [[theirs, own]].into_iter().chain(own.map(|_| [own, theirs])) {
+            let mut swapped = after.clone();
+            order.into_iter().flatten().try_for_each(|request| swap_request(&mut swapped, request)).ok()?;
+        }
+    }
+    *catalog = after;
+    Some(defined)
+}
+
+fn names_any(catalog: &Catalog, statements: &[Statement], relations: &BTreeSet<Relation>) -> bool {
     let words: BTreeSet<_> = statements.iter().flat_map(Statement::words).collect();
     let is_named = |it: &Relation| {
         catalog.defined_in(*it).is_some() && words.contains(catalog.split_name(catalog.describe(*it).0).1)
     };
-    // A table that is being widened has columns that may be taken back.
-    if !pending.widened.is_empty() || pending.changed.iter().any(is_named) {
-        return None;
-    }
-    *catalog = after;
-    Some(has_changed)
+    relations.iter().any(is_named)
 }
 
 /// Adds to the catalog what is new in `after`, which is the catalog as the statements leave it.
@@ -164,7 +190,7 @@ fn stage(catalog: &mut Catalog, after: Catalog, mut pending: PendingSwap) {
     catalog.left_stopped.extend(after.left_stopped);
     catalog.origins.extend(after.origins);
     catalog.next_id = after.next_id;
-    catalog.pending = Some(pending);
+    catalog.pending.push(pending);
 }
 
 fn set_pools(catalog: &mut Catalog, view: ViewId, pools: Vec<Name>) {
@@ -173,12 +199,21 @@ fn set_pools(catalog: &mut Catalog, view: ViewId, pools: Vec<Name>) {
     }
 }
 
-/// Applies the pending request, whose views must have been backfilled. After an error the caller must discard the
+/// As [`swap_request`], for the request that was staged last.
+pub fn swap(catalog: &mut Catalog) -> Result<()> {
+    swap_request(catalog, catalog.pending.last().expect("a swap is pending").version)
+}
+
+fn take_pending(catalog: &mut Catalog, request: CatalogVersion) -> PendingSwap {
+    catalog.pending.extract_if(.., |pending| pending.version == request).next().expect("the request is pending")
+}
+
+/// Applies a pending request, whose views must have been backfilled. After an error the caller must discard the
 /// catalog.
 ///
 /// The statements take the same ids as when they were staged, so the views that they create are the backfilled ones.
-pub fn swap(catalog: &mut Catalog) -> Result<()> {
-    let pending = catalog.pending.take().expect("a swap is pending");
+pub fn swap_request(catalog: &mut Catalog, request: CatalogVersion) -> Result<()> {
+    let pending = take_pending(catalog, request);
     let (tables, views) = take_staged(catalog, &pending);
     for (id, width) in &pending.widened {
         if let Some(table) = catalog.tables.get_mut(id) {
@@ -235,10 +270,10 @@ fn adopt(
     if tables.is_empty() && views.is_empty() { Ok(()) } else { Err(overtaken()) }
 }
 
-/// Gives the pending request up, and records the reason for whoever waits for it. Columns that the request added remain
+/// Gives a pending request up, and records the reason for whoever waits for it. Columns that the request added remain
 /// as dropped columns, since stored rows may have them.
-pub fn abandon_swap(catalog: &mut Catalog, reason: String) {
-    let pending = catalog.pending.take().expect("a swap is pending");
+pub fn abandon_swap(catalog: &mut Catalog, request: CatalogVersion, reason: String) {
+    let pending = take_pending(catalog, request);
     take_staged(catalog, &pending);
     for (view, staged) in pending.moves {
         catalog.restore_pools(view, staged.from);

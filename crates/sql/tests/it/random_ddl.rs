@@ -48,7 +48,7 @@ const STATEMENTS: [&str; 30] = [
 fn apply(catalog: &Catalog, sql: &str) -> Option<(Catalog, bool)> {
     let mut new = Catalog { version: catalog.version.next(), ..catalog.clone() };
     let defined = define_request(&mut new, &parse(sql).ok()?, &Stops::default()).ok()?;
-    if new.pending.is_some() {
+    if new.stages_request() {
         new.version = new.version.next();
         swap(&mut new).unwrap_or_else(|error| panic!("{sql}: {}", error.message));
     }

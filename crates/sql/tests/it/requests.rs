@@ -3,7 +3,7 @@
 use freshet_plan::{Catalog, GivenUp, Outcome, Relation, Stops};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{DEFAULT_POOL, TeamId, ViewId};
-use freshet_sql::{Defined, define_request, parse, swap};
+use freshet_sql::{Defined, define_request, parse, swap, swap_request};
 
 /// A catalog, and what its default pool has stopped.
 #[derive(Default)]
@@ -29,9 +29,9 @@ impl Scene {
     /// Stages one request, applies another, and then swaps if that is still due. Returns whether the first was applied.
     fn interleave(&mut self, staged: &str, meanwhile: &str) -> bool {
         self.run(staged).unwrap();
-        let request = self.catalog.pending.as_ref().expect("it is staged").version;
+        let request = self.catalog.pending.last().expect("it is staged").version;
         self.run(meanwhile).unwrap();
-        if self.catalog.pending.is_some() {
+        if !self.catalog.pending.is_empty() {
             self.catalog.version = self.catalog.version.next();
             swap(&mut self.catalog).unwrap();
         }
@@ -217,4 +217,46 @@ fn a_staged_relation_does_not_take_its_own_cut_name() {
     let mut scene = Scene::new(&format!("{SCHEMA}; CREATE MATERIALIZED VIEW {view} AS SELECT x FROM t"));
     let staged = format!("CREATE OR REPLACE MATERIALIZED VIEW {view} AS SELECT 1 FROM t; CREATE TABLE {table} (n INT)");
     assert!(scene.interleave(&staged, "CREATE TABLE orders (n INT)"));
+}
+
+const TWO_STACKS: &str = "CREATE TABLE t (n INT); CREATE TABLE u (n INT);
+    CREATE MATERIALIZED VIEW a AS SELECT n FROM t; CREATE MATERIALIZED VIEW over_a AS SELECT n FROM a;
+    CREATE MATERIALIZED VIEW b AS SELECT n FROM u; CREATE MATERIALIZED VIEW c AS SELECT n FROM t";
+const REPLACE_A: &str = "CREATE OR REPLACE MATERIALIZED VIEW a AS SELECT n + 1 AS n FROM c";
+
+#[test]
+fn independent_requests_are_pending_together_and_end_in_either_order() {
+    for other in ["CREATE OR REPLACE MATERIALIZED VIEW b AS SELECT -n AS n FROM t", "TRUNCATE u"] {
+        let [forward, backward] = [[0, 1], [1, 0]].map(|order| {
+            let mut scene = Scene::new(TWO_STACKS);
+            scene.run(REPLACE_A).unwrap();
+            scene.run(other).unwrap();
+            for request in order.map(|at| scene.catalog.pending[at].version) {
+                swap_request(&mut scene.catalog, request).unwrap();
+            }
+            (scene.catalog.tables, scene.catalog.views)
+        });
+        assert!(forward == backward, "{other}");
+        assert_eq!(Vec::from_iter(forward.1.values().map(|view| &view.name[..])), ["c", "a", "over_a", "b"]);
+    }
+}
+
+#[test]
+fn only_a_request_that_meets_a_pending_one_waits_for_it() {
+    for sql in ["ALTER TABLE u ADD COLUMN m INT", "ALTER MATERIALIZED VIEW b RENAME TO d"] {
+        assert!(Scene::new(TWO_STACKS).interleave(REPLACE_A, sql), "{sql}");
+    }
+    for sql in [
+        REPLACE_A,
+        "CREATE OR REPLACE MATERIALIZED VIEW over_a AS SELECT n FROM u",
+        "CREATE OR REPLACE MATERIALIZED VIEW b AS SELECT n FROM over_a",
+        "CREATE OR REPLACE MATERIALIZED VIEW c AS SELECT n FROM u",
+        "ALTER MATERIALIZED VIEW c RENAME TO d",
+        "ALTER TABLE t ADD COLUMN m INT",
+        "TRUNCATE t",
+    ] {
+        let mut scene = Scene::new(TWO_STACKS);
+        scene.run(REPLACE_A).unwrap();
+        assert_eq!(scene.run(sql).unwrap_err(), "another request is replacing views", "{sql}");
+    }
 }
