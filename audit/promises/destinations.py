@@ -90,11 +90,14 @@ class Registry(Server):
 class Broker:
     """Tansu. It shows the records of aborted transactions too, so a reader must go by their ids."""
 
+    def __init__(self, advertised=None):
+        self.advertised = advertised
+
     def __enter__(self):
         with socket.create_server(("127.0.0.1", 0)) as free:
             port = free.getsockname()[1]
         self.address = f"127.0.0.1:{port}"
-        urls = [f"--{flag}-url=tcp://{self.address}" for flag in ("listener", "advertised-listener")]
+        urls = [f"--listener-url=tcp://{self.address}", f"--advertised-listener-url=tcp://{self.advertised or self.address}"]
         self.server = subprocess.Popen(["tansu", "broker", *urls], stdout=subprocess.DEVNULL)
 
         def listens():

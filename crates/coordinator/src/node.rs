@@ -97,6 +97,7 @@ impl Node {
         if leader.tick(now) {
             let store = &self.log.store;
             (leader.usage, leader.store_trouble) = ((self.usage)(store), store.trouble());
+            leader.deletion_trouble = store.deletion_trouble();
             leader.bookmark_trouble = store.bookmark_trouble(&self.config.name);
         }
     }

@@ -85,6 +85,9 @@ pub struct JwtFlags {
     /// Accept only JWTs with this `aud`. It is required, since the same keys may sign the JWTs of other applications
     #[arg(long, value_name = "AUDIENCE", requires = "jwt_keys", value_parser = NonEmptyStringValueParser::new())]
     jwt_audience: Option<String>,
+    /// The claim that has the role or a list of roles, such as `roles` or `realm_access.roles`
+    #[arg(long, value_name = "CLAIM", default_value = "role")]
+    jwt_role_claim: String,
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
@@ -110,6 +113,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         jwt: flags.jwt.jwt_keys.zip(flags.jwt.jwt_audience).map(|(keys, audience)| JwtOptions {
             keys,
             issuer: flags.jwt.jwt_issuer,
+            role_claim: flags.jwt.jwt_role_claim,
             audience,
         }),
         insecure: flags.insecure,

@@ -67,6 +67,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     })?;
     tree.edit("PostgresSource", |it| it.add("publication", NONE).and_then(|()| it.add("from", NONE)))?;
     tree.edit("Catalog", |catalog| catalog.add("named_sources", EMPTY_MAP))?;
+    tree.edit("Catalog", |catalog| catalog.add("enums", EMPTY_MAP))?;
 
     // Every relation was spread over all vnodes.
     tree.edit("Materialized", |view| view.add("placement", freshet_plan::Placement::BY_HASH))?;

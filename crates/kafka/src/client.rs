@@ -179,7 +179,7 @@ impl Client {
         let leader = self.leader(partition);
         let (address, mut connection) = self.connect(leader.broker).await?;
         let (version, wanted) = (connection.version(&FETCH)?, [Wanted { partition, leader, offset }]);
-        let request = |body: &mut _| Fetched::request(body, version, &self.topic, &wanted, PROBE_WAIT);
+        let request = |body: &mut _| Fetched::request(body, version, &self.topic, &wanted, PROBE_WAIT, 0);
         let answer = within(ANSWER_WAIT_MAX, connection.call(&FETCH, version, request, self.bytes_max)).await?;
         self.idle.lock().unwrap().insert(leader.broker, (address, connection));
         match Fetched::parse(answer, version, 1)?.remove(&partition).ok_or(Error::Damaged)? {

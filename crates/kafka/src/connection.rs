@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use openssl::error::ErrorStack;
 use openssl::pkey::PKey;
-use openssl::ssl::{SslConnector, SslMethod};
+use openssl::ssl::{SslConnector, SslConnectorBuilder, SslMethod};
 use openssl::x509::store::X509StoreBuilder;
 use openssl::x509::{X509, X509VerifyResult};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -59,14 +59,10 @@ impl Security {
     }
 }
 
-fn tls(settings: &BTreeMap<String, String>) -> Result<SslConnector> {
-    let invalid = |setting: &str| Error::Other(format!("the setting {setting} is not valid"));
-    let certificates = |setting: &str| {
-        let read = |pem: &String| X509::stack_from_pem(pem.as_bytes()).ok().filter(|stack| !stack.is_empty());
-        settings.get(setting).map(|pem| read(pem).ok_or_else(|| invalid(setting))).transpose()
-    };
+/// Begins a TLS client that trusts only these authorities, or else those of the machine.
+pub fn trusting(authorities: Option<Vec<X509>>) -> Result<SslConnectorBuilder, ErrorStack> {
     let mut builder = SslConnector::builder(SslMethod::tls_client())?;
-    if let Some(authorities) = certificates("ssl.ca.pem")? {
+    if let Some(authorities) = authorities {
         let mut store = X509StoreBuilder::new()?;
         authorities.into_iter().try_for_each(|authority| store.add_cert(authority))?;
         builder.set_cert_store(store.build());
@@ -76,6 +72,16 @@ fn tls(settings: &BTreeMap<String, String>) -> Result<SslConnector> {
         found.cert_file.iter().try_for_each(|file| builder.load_verify_locations(Some(file), None))?;
         found.cert_dir.iter().try_for_each(|folder| builder.load_verify_locations(None, Some(folder)))?;
     }
+    Ok(builder)
+}
+
+fn tls(settings: &BTreeMap<String, String>) -> Result<SslConnector> {
+    let invalid = |setting: &str| Error::Other(format!("the setting {setting} is not valid"));
+    let certificates = |setting: &str| {
+        let read = |pem: &String| X509::stack_from_pem(pem.as_bytes()).ok().filter(|stack| !stack.is_empty());
+        settings.get(setting).map(|pem| read(pem).ok_or_else(|| invalid(setting))).transpose()
+    };
+    let mut builder = trusting(certificates("ssl.ca.pem")?)?;
     if let Some(chain) = certificates("ssl.certificate.pem")? {
         builder.set_certificate(&chain[0])?;
         chain.into_iter().skip(1).try_for_each(|issuer| builder.add_extra_chain_cert(issuer))?;

@@ -209,7 +209,9 @@ impl Shared {
             }
         };
         let (version, wanted) = (connection.version(&FETCH)?, Vec::from_iter(asked.iter().map(|cursor| cursor.wanted)));
-        let request = |body: &mut _| Fetched::request(body, version, topic, &wanted, FETCH_WAIT);
+        // A few answers fit into the room, so that one can be under way while another is read.
+        let share = self.room_bytes.min(*bytes_max) / 4;
+        let request = |body: &mut _| Fetched::request(body, version, topic, &wanted, FETCH_WAIT, share);
         let as_of = Instant::now();
         let bytes = within(FETCH_WAIT_MAX, connection.send(&FETCH, version, request, *bytes_max)).await?;
         let charge = (bytes + asked.len() * PART_BYTES).min(self.room_bytes) as u32;

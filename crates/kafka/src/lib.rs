@@ -15,8 +15,9 @@ mod wire;
 
 pub use crate::batch::{Item, Record};
 pub use crate::client::{Client, Reach};
+pub use crate::connection::trusting;
 pub use crate::fetcher::{End, Fetcher};
-pub use crate::messages::{Bound, Cleanup, Leader, Metadata};
+pub use crate::messages::{Bound, Cleanup, Leader, Metadata, explain};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -35,10 +35,10 @@ const READ_COMMITTED: u8 = 1;
 
 /// The most brokers in a cluster. Each may take two connections.
 const BROKERS_MAX: usize = 1024;
-/// A broker is asked to keep a fetch below this size. It sends a larger batch of records all the same.
-const FETCH_BYTES: i32 = 256 << 10;
+/// The least that a fetch asks for, in all and of each partition.
+const FETCH_BYTES_MIN: usize = 256 << 10;
 
-pub(crate) fn explain(code: i16) -> String {
+pub fn explain(code: i16) -> String {
     let words = match code {
         OFFSET_OUT_OF_RANGE => "the offset is out of range",
         2 => "a record is corrupt",
@@ -243,9 +243,11 @@ pub(crate) struct Fetched {
 }
 
 impl Fetched {
-    /// The broker answers as soon as it has a record, and otherwise after `wait`.
-    pub fn request(body: &mut Writer, version: i16, topic: &str, wanted: &[Wanted], wait: Duration) {
-        body.int(NONE).int(wait.as_millis() as i32).int(1).int(FETCH_BYTES).put([READ_COMMITTED]);
+    /// The broker answers as soon as it has a record, and otherwise after `wait`. It keeps its answer below `bytes`,
+    /// unless one batch of records is larger.
+    pub fn request(body: &mut Writer, version: i16, topic: &str, wanted: &[Wanted], wait: Duration, bytes: usize) {
+        let [bytes, each] = [bytes, bytes / wanted.len().max(1)].map(|bytes| bytes.max(FETCH_BYTES_MIN) as i32);
+        body.int(NONE).int(wait.as_millis() as i32).int(1).int(bytes).put([READ_COMMITTED]);
         if version >= 7 {
             // There is no fetch session, and none is to be made.
             body.int(0).int(NONE);
@@ -260,7 +262,7 @@ impl Fetched {
             if version >= 5 {
                 body.long(NONE.into());
             }
-            body.int(FETCH_BYTES);
+            body.int(each);
         }
         if version >= 7 {
             body.count(0);

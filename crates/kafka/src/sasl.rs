@@ -1,4 +1,4 @@
-//! Logs in to a broker, by PLAIN (RFC 4616) or by SCRAM (RFC 5802).
+//! Logs in to a broker, by PLAIN (RFC 4616), by SCRAM (RFC 5802) or by OAUTHBEARER (RFC 7628).
 
 use std::collections::BTreeMap;
 
@@ -16,16 +16,26 @@ use crate::{Error, Result};
 /// The most times that a broker may have the password hashed, which takes some tens of milliseconds. Kafka allows 16,384.
 const ITERATIONS_MAX: usize = 65_536;
 
+const AUTHENTICATION_FAILED: i16 = 58;
+
 pub(crate) struct Login {
     mechanism: String,
     user: String,
+    /// For OAUTHBEARER, it is the token.
     password: String,
+    /// What OAUTHBEARER sends beside that, as in `a=1,b=2`.
+    extensions: String,
 }
 
 impl Login {
     pub fn new(settings: &BTreeMap<String, String>) -> Option<Login> {
         let get = |setting| settings.get(setting).cloned();
-        Some(Login { mechanism: get("sasl.mechanism")?, user: get("sasl.username")?, password: get("sasl.password")? })
+        Some(Login {
+            mechanism: get("sasl.mechanism")?,
+            user: get("sasl.username")?,
+            password: get("sasl.password")?,
+            extensions: get("sasl.oauthbearer.extensions").unwrap_or_default(),
+        })
     }
 
     pub async fn authenticate(&self, connection: &mut Connection) -> Result<()> {
@@ -33,6 +43,19 @@ impl Login {
         connection.call(&SASL_HANDSHAKE, 1, mechanism, SHORT_ANSWER_BYTES_MAX).await?.success()?;
         if self.mechanism == "PLAIN" {
             return exchange(connection, &format!("\0{}\0{}", self.user, self.password)).await.map(drop);
+        }
+        if self.mechanism == "OAUTHBEARER" {
+            let extensions =
+                Vec::from_iter(self.extensions.split_terminator(',').map(|pair| format!("{}\x01", pair.trim())));
+            let answer =
+                exchange(connection, &format!("n,,\x01auth=Bearer {}\x01{}\x01", self.password, extensions.concat()))
+                    .await?;
+            // A broker refuses a token with a challenge that says why.
+            return if answer.is_empty() {
+                Ok(())
+            } else {
+                Err(Error::Other(format!("{}: {answer}", explain(AUTHENTICATION_FAILED))))
+            };
         }
         let mut random = [0; 24];
         openssl::rand::rand_bytes(&mut random)?;
@@ -90,7 +113,12 @@ mod tests {
 
     #[test]
     fn scram_agrees_with_the_example_of_rfc_7677() {
-        let login = Login { mechanism: "SCRAM-SHA-256".into(), user: "user".into(), password: "pencil".into() };
+        let login = Login {
+            extensions: String::new(),
+            mechanism: "SCRAM-SHA-256".into(),
+            user: "user".into(),
+            password: "pencil".into(),
+        };
         let nonces = "r=rOprNGfwEbeRWgbNEkqO%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
         let prove =
             |count| login.prove("rOprNGfwEbeRWgbNEkqO", &format!("{nonces},s=W22ZaJ0SNY7soEsUEjb6gQ==,i={count}"));

@@ -69,7 +69,7 @@ impl Server {
         let seats = (options.connections_max / SEATS_SHARE).max(SEATS_MIN);
         let front = Front {
             gateway,
-            tls: options.tls.clone().map(TlsAcceptor::from),
+            tls: options.tls.as_deref().map(startup::acceptor),
             cancels: Mutex::default(),
             seats: Semaphore::new(seats).into(),
             spare_seats: Semaphore::new(seats / SEATS_PER_SPARE).into(),

@@ -9,9 +9,20 @@ use pgwire::messages::startup::{
 };
 use pgwire::messages::{PgWireFrontendMessage as Request, ProtocolVersion, SslNegotiationMetaMessage as Negotiation};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
 
 use super::wire::{Fault, Result, Wire, violation};
 use super::{Front, refusal};
+
+/// The first byte of a TLS connection. No message of PostgreSQL's is so long that it could begin with it.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+pub fn acceptor(config: &ServerConfig) -> TlsAcceptor {
+    let mut config = config.clone();
+    config.alpn_protocols = vec![b"postgresql".into()];
+    std::sync::Arc::new(config).into()
+}
 
 pub struct Greeted {
     pub wire: Wire,
@@ -21,12 +32,23 @@ pub struct Greeted {
 
 /// Runs the startup handshake, and gives the connection with its seat. `None` if the client was refused, or came only to cancel a statement.
 pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<(Greeted, impl Sized + use<>)> {
-    let mut wire = Wire::new(socket);
+    let mut first_byte = [0];
+    let (mut wire, is_encrypted) = match &front.tls {
+        // The client has `sslnegotiation=direct`.
+        Some(tls) if socket.peek(&mut first_byte).await.is_ok() && first_byte == [TLS_HANDSHAKE] => {
+            let socket = tls.accept(socket).await.ok()?;
+            // One that names no protocol may have been led here on its way to the HTTP port.
+            socket.get_ref().1.alpn_protocol()?;
+            (Wire::new(socket), true)
+        }
+        _ => (Wire::new(socket), false),
+    };
+    wire.stage.awaiting_frontend_ssl = !is_encrypted;
     let greeting = async {
         // An unauthenticated client may send only small messages, and must not use the memory budget of authenticated
         // ones.
         let budget = Budget::new(0);
-        let startup = startup(front, &mut wire, &budget).await?;
+        let startup = startup(front, &mut wire, &budget, is_encrypted).await?;
         let grant = authenticate(front, &mut wire, &startup, &budget).await?;
         let first = grant.take_first_seat();
         let spare = first.as_ref().map(|_| &front.spare_seats);
@@ -96,8 +118,7 @@ async fn welcome(wire: &mut Wire, settings: &Settings, cancel_key: u64) -> Resul
     wire.send(BackendKeyData::new((cancel_key >> 32) as i32, SecretKey::I32(cancel_key as i32))).await
 }
 
-async fn startup(front: &Front, wire: &mut Wire, budget: &Budget) -> Result<Startup> {
-    let mut is_encrypted = false;
+async fn startup(front: &Front, wire: &mut Wire, budget: &Budget, mut is_encrypted: bool) -> Result<Startup> {
     loop {
         match wire.receive(budget).await? {
             Request::SslNegotiation(Negotiation::PostgresGss(_)) => wire.encrypt(None).await?,
@@ -121,7 +142,7 @@ async fn startup(front: &Front, wire: &mut Wire, budget: &Budget) -> Result<Star
                 if let Some(cancel) = cancel {
                     cancel.notify_waiters();
                 }
-                return Err(Fault::Gone);
+                return wire.close().await.and(Err(Fault::Gone));
             }
             _ => return Err(violation("a startup message must come first")),
         }

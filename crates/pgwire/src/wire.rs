@@ -91,6 +91,11 @@ impl Wire {
         Ok(())
     }
 
+    /// Ends the connection in the way that TLS asks for.
+    pub async fn close(&mut self) -> Result<()> {
+        self.socket.shutdown().await.map_err(gone)
+    }
+
     async fn read(&mut self) -> io::Result<usize> {
         let read = self.socket.read_buf(&mut self.inbound).await;
         self.has_news = true;

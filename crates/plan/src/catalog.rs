@@ -30,6 +30,8 @@ pub struct Catalog {
     pub unused_slots: Vec<PostgresDatabase>,
     /// The options that `CREATE SOURCE` has given a name to. Each table in `sources` has its own copy of them.
     pub named_sources: BTreeMap<String, BTreeMap<String, String>>,
+    /// The labels of each [`Declared::Enum`], in their order.
+    pub enums: BTreeMap<u64, Vec<String>>,
     pub views: BTreeMap<ViewId, View>,
     /// Materialized views that were dropped, so that a returning subscriber can be told. Only the latest are kept.
     pub dropped: Vec<Dropped>,
@@ -341,6 +343,8 @@ pub enum Declared {
     /// Whether a view's `numeric` has a declared precision in PostgreSQL's sense. It is stored only where the type suggests
     /// otherwise: a computed number usually has the greatest precision, and a declared one a smaller.
     Precision(bool),
+    /// A text that is ordered by a list of labels. This is the list's hash, under which the catalog keeps it.
+    Enum(u64),
 }
 
 impl Declared {

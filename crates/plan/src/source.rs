@@ -150,6 +150,10 @@ pub struct KafkaSource {
 }
 
 impl KafkaSource {
+    /// The settings that say where OAUTHBEARER's tokens come from, and what they are for.
+    pub const TOKEN_URL: &str = "sasl.oauthbearer.token.endpoint.url";
+    pub const TOKEN_SCOPE: &str = "sasl.oauthbearer.scope";
+
     pub fn includes(&self, part: Included) -> bool {
         self.included.values().any(|included| *included == part)
     }

@@ -34,6 +34,7 @@ pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live, named_relation};
 pub use settings::{Assignment, Control, Settings, zone_name};
+pub use show_create::enum_type;
 pub use syntax::{CopyFormat, Directive, Subscribe, written_name_as_sql};
 
 /// One statement, known to parse.

@@ -28,7 +28,7 @@ pub fn create_statement(catalog: &Catalog, relation: Relation, shows_source: boo
                     clauses += &format!(" INCLUDE {} AS {}", part.name(), quoted(&column.name));
                 }
             }
-            let elements = table_elements(table).join(",\n    ");
+            let elements = table_elements(catalog, table).join(",\n    ");
             format!(
                 "CREATE TABLE {} (\n    {elements}\n){clauses}{}",
                 name_as_sql(catalog, &table.name),
@@ -57,10 +57,11 @@ fn view(catalog: &Catalog, view: &View) -> String {
     format!("CREATE {kind} {}{columns}{} AS {}", name_as_sql(catalog, &view.name), with(&options), view.sql)
 }
 
-fn table_elements(table: &Table) -> Vec<String> {
+fn table_elements(catalog: &Catalog, table: &Table) -> Vec<String> {
     let (constraints, mut elements) = (&table.constraints, Vec::new());
     for (at, column) in table.live_columns() {
-        let mut text = format!("{} {}", quoted(&column.name), declared_type(column.ty, table.declared.get(&at)));
+        let mut text =
+            format!("{} {}", quoted(&column.name), declared_type(catalog, column.ty, table.declared.get(&at)));
         text.extend(constraints.defaults.get(&at).map(|it| format!(" DEFAULT {}", it.sql)));
         text.extend(constraints.generated.get(&at).map(|it| format!(" GENERATED ALWAYS AS ({}) STORED", it.sql)));
         text.extend(table.required.contains(&at).then_some(" NOT NULL"));
@@ -78,13 +79,14 @@ fn table_elements(table: &Table) -> Vec<String> {
     elements
 }
 
-fn declared_type(ty: Type, declared: Option<&Declared>) -> String {
+fn declared_type(catalog: &Catalog, ty: Type, declared: Option<&Declared>) -> String {
     let (item, brackets) = if let Type::Array(element) = ty { (element.ty(), "[]") } else { (ty, "") };
     let name = match (declared, item) {
         (Some(Declared::Char(Some(length))), _) => format!("char({length})"),
         (Some(Declared::Char(None)), _) => "bpchar".to_owned(),
         (Some(Declared::Varchar(Some(length))), _) => format!("varchar({length})"),
         (Some(Declared::Varchar(None)), _) => "varchar".to_owned(),
+        (Some(Declared::Enum(hash)), _) if let Some(labels) = catalog.enums.get(hash) => enum_type(labels),
         (Some(Declared::Name), _) => "name".to_owned(),
         (Some(Declared::Places(places)), _) => format!("{}({places})", freshet_scalar::oid::known_type(item).name),
         (_, Type::Numeric { precision, scale }) => format!("numeric({precision},{scale})"),
@@ -95,6 +97,11 @@ fn declared_type(ty: Type, declared: Option<&Declared>) -> String {
 
 fn list<'a>(names: impl IntoIterator<Item = &'a String>) -> String {
     Vec::from_iter(names.into_iter().map(|name| quoted(name))).join(", ")
+}
+
+/// The type of a column with these labels, as SQL.
+pub fn enum_type(labels: &[String]) -> String {
+    format!("enum({})", Vec::from_iter(labels.iter().map(|label| quote_literal(label))).join(", "))
 }
 
 fn with(options: &[(&str, String)]) -> String {

@@ -105,8 +105,9 @@ pub(crate) fn split_stored_name(stored: &str) -> (&str, Option<ClusterId>) {
 /// The location of a store, described by properties that a copy of it would not have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Place {
-    /// A prefix in an S3 bucket.
+    /// A prefix in a bucket.
     Bucket {
+        /// With its scheme, unless that is `s3://`.
         bucket_and_prefix: String,
         /// `None` for AWS. Nodes may reach one bucket under different names, so another endpoint alone does not mean a copy.
         endpoint: Option<String>,
@@ -161,9 +162,9 @@ impl Place {
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Place::Bucket { bucket_and_prefix, endpoint: None, .. } => write!(f, "s3://{bucket_and_prefix}"),
-            Place::Bucket { bucket_and_prefix, endpoint: Some(endpoint), .. } => {
-                write!(f, "s3://{bucket_and_prefix} on {endpoint}")
+            Place::Bucket { bucket_and_prefix, endpoint, .. } => {
+                write!(f, "{}{bucket_and_prefix}", if bucket_and_prefix.contains("://") { "" } else { "s3://" })?;
+                endpoint.iter().try_for_each(|endpoint| write!(f, " on {endpoint}"))
             }
             Place::Directory { host, path, .. } => write!(f, "{path} on {host}"),
         }

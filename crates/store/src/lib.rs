@@ -102,6 +102,8 @@ struct Shared {
     reads: persist::Lane,
     writes: persist::Lane,
     bytes_written: AtomicU64,
+    /// See [`Store::deletion_trouble`].
+    refused_deletion: Mutex<Option<String>>,
     /// The identity that the store had when it was opened or claimed.
     identity: OnceLock<Identity>,
     /// Only a coordinator keeps one.
@@ -124,6 +126,7 @@ impl Store {
             reads: persist::Lane::new(hedged),
             writes: persist::Lane::new(hedged),
             bytes_written: AtomicU64::new(0),
+            refused_deletion: Mutex::default(),
             identity: OnceLock::new(),
             bookmark: OnceLock::new(),
         }))

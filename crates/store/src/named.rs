@@ -137,11 +137,24 @@ impl Store {
     pub async fn delete(&self, paths: Vec<String>) {
         let paths: Vec<_> = paths.iter().map(|path| self.stored_name(path)).collect();
         let paths = stream::iter(paths).map(|path| Ok(Path::from(path))).boxed();
-        let failed = self.0.backend.delete_stream(paths).filter(|outcome| std::future::ready(outcome.is_err()));
-        let failed = failed.count().await;
-        if failed > 0 {
-            tracing::debug!(failed, "some objects were not deleted");
+        let mut outcomes = self.0.backend.delete_stream(paths);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome.map_err(|error| error.to_string()) {
+                Ok(_) => *self.0.refused_deletion.lock().unwrap() = None,
+                Err(why) if !crate::open::is_refusal(&why) => tracing::debug!(why, "an object was not deleted"),
+                Err(why) => {
+                    if self.0.refused_deletion.lock().unwrap().replace(why.clone()).is_none() {
+                        tracing::warn!(why, "the store refuses to delete objects");
+                    }
+                }
+            }
         }
+    }
+
+    /// Says that the store has refused a delete, unless one has succeeded since.
+    pub fn deletion_trouble(&self) -> Option<String> {
+        let why = self.0.refused_deletion.lock().unwrap().clone()?;
+        Some(format!("the store refuses to delete objects, so it grows without limit: {why}"))
     }
 
     /// Reads the hint about who leads. A damaged hint is treated as missing, since the leader will write it again.

@@ -9,6 +9,9 @@ use bytes::Bytes;
 use freshet_protocol::version::{self, FORMAT, Format, OLDEST_IMPORTED, Unreadable};
 use futures::{FutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::list::PaginatedListStore;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::time::timeout;
@@ -36,12 +39,27 @@ const FOLDERS_IN_USE: [&str; 4] = ["snapshots", "log", "catalogs", "state"];
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Parts of error messages which mean that the store is reachable, but that our configuration or credentials are wrong.
 /// Waiting would not help with these.
-const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
+const REFUSALS: &[&str] = &[
+    "AuthorizationHeaderMalformed",
+    "incorrectly configured region",
+    "403 Forbidden",
+    "401 Unauthorized",
+    "NoSuchBucket",
+    "ContainerNotFound",
+    "Permission denied",
+    "Read-only",
+];
+
+pub(crate) fn is_refusal(reason: &str) -> bool {
+    REFUSALS.iter().any(|refusal| reason.contains(refusal))
+}
 
 /// Why a node can't use a location as its store. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    #[error("can't use {location} as a store: {reason}. Give a directory, or s3://bucket/prefix with AWS_* set")]
+    #[error(
+        "can't use {location} as a store: {reason}. Give a directory, or s3://bucket/prefix with AWS_* set, or a URL with az:// or gs://"
+    )]
     Unusable { location: String, reason: String },
     #[error(
         "{0} holds files that are not Freshet's. Give an empty directory or prefix, or an existing cluster's store"
@@ -88,19 +106,54 @@ fn marker() -> ([u8; 7], &'static str) {
     (MAGIC, version::revision(FORMAT))
 }
 
-fn bucket(location: &str) -> Result<(Store, Place, Option<Directory>), String> {
-    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    // The library's own retries are turned off, because `persist` retries, hedges and counts the requests.
-    let builder = bucket_from_environment(bucket).with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-    // So is its time limit, which does not grow with a request's size.
-    let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
-    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
-        .iter()
-        .find_map(|key| builder.get_config_value(key));
-    let bucket = builder.build().map_err(|error| error.to_string())?;
+type Opened = Result<(Store, Place, Option<Directory>), String>;
+
+/// `None` unless the location is the URL of a bucket.
+fn bucket(location: &str) -> Option<Opened> {
+    let (scheme, path) = location.split_once("://")?;
+    let (name, prefix) = path.split_once('/').unwrap_or((path, ""));
+    // The library's own retries are turned off, because `persist` retries, hedges and counts the requests. So is its time
+    // limit, which does not grow with a request's size.
+    let (retry, limit, never) =
+        (RetryConfig { max_retries: 0, ..RetryConfig::default() }, ClientConfigKey::Timeout, "1day");
+    Some(match scheme {
+        "s3" => {
+            let builder =
+                bucket_from_environment(name).with_retry(retry).with_config(AmazonS3ConfigKey::Client(limit), never);
+            let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+                .iter()
+                .find_map(|key| builder.get_config_value(key));
+            under_prefix(builder.build(), prefix, Place::of_bucket(path, endpoint))
+        }
+        "az" => {
+            let builder = MicrosoftAzureBuilder::from_env().with_container_name(name).with_retry(retry);
+            // Each account has its own names for containers.
+            let account = [AzureConfigKey::Endpoint, AzureConfigKey::AccountName]
+                .iter()
+                .find_map(|key| builder.get_config_value(key));
+            under_prefix(
+                builder.with_config(AzureConfigKey::Client(limit), never).build(),
+                prefix,
+                Place::of_bucket(location, account),
+            )
+        }
+        "gs" => {
+            let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(name).with_retry(retry);
+            let place = Place::of_bucket(location, builder.get_config_value(&GoogleConfigKey::BaseUrl));
+            under_prefix(builder.with_config(GoogleConfigKey::Client(limit), never).build(), prefix, place)
+        }
+        _ => Err("only s3://, az:// and gs:// are known".to_owned()),
+    })
+}
+
+fn under_prefix(
+    bucket: object_store::Result<impl ObjectStore + PaginatedListStore + Clone>,
+    prefix: &str,
+    place: Place,
+) -> Opened {
+    let bucket = bucket.map_err(|error| error.to_string())?;
     let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
-    let store = Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true);
-    Ok((store, Place::of_bucket(location, endpoint), None))
+    Ok((Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true), place, None))
 }
 
 /// Configures access to a bucket from the `AWS_*` environment variables. If the endpoint starts with `http://`,
@@ -113,10 +166,7 @@ pub fn bucket_from_environment(name: &str) -> AmazonS3Builder {
     if plain { builder.with_allow_http(true) } else { builder }
 }
 
-fn directory(location: &str) -> Result<(Store, Place, Option<Directory>), String> {
-    if location.contains("://") {
-        return Err("only s3:// is known".to_owned());
-    }
+fn directory(location: &str) -> Opened {
     let files = Directory::open(location).map_err(|error| error.to_string())?;
     let place = Place::of_directory(location.as_ref()).map_err(|error| error.to_string())?;
     // A disk is not hedged, since a second attempt would only queue behind the first.
@@ -167,7 +217,8 @@ impl Found {
 
     /// As [`Found::unless_failing_for`], for a store of any format. Only an import can use one of an earlier format.
     pub async fn expecting(location: &str, patience: Duration, expected: Expected) -> Result<Found, OpenError> {
-        let (store, place, directory) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
+        let (store, place, directory) = bucket(location)
+            .unwrap_or_else(|| directory(location))
             .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
         let identity = tokio::select! {
             inspected = store.complaining(location, store.inspect(location, expected)) => inspected?,
@@ -289,7 +340,7 @@ impl Store {
                 return outcome;
             }
             let reason = self.trouble().unwrap_or_else(|| "it does not answer".to_owned());
-            if REFUSALS.iter().any(|refusal| reason.contains(refusal)) {
+            if is_refusal(&reason) {
                 return Err(unusable(reason));
             }
             tracing::error!("still waiting: {}", unusable(reason));
@@ -298,7 +349,9 @@ impl Store {
 
     async fn inspect(&self, location: &str, expected: Expected) -> Result<Option<Identity>, OpenError> {
         if !self.has_marker(location, expected.format).await? {
-            let any = || async { self.0.backend.list(None).try_next().await };
+            // A bucket's console makes a folder by an empty object.
+            let counts = |object: &object_store::ObjectMeta| std::future::ready(object.size > 0 || self.is_directory());
+            let any = || async { self.0.backend.list(None).try_filter(counts).try_next().await };
             if self.0.reads.persist(0, any).await.is_none() {
                 return Ok(None);
             }

@@ -92,6 +92,7 @@ pub struct Leader {
     pub slow_store: Option<Duration>,
     pub problem: Option<String>,
     pub store_trouble: Option<String>,
+    pub deletion_trouble: Option<String>,
     /// Why this process can't note where the log ends.
     pub bookmark_trouble: Option<String>,
     standby_problems: BTreeMap<Peer, String>,
@@ -143,6 +144,7 @@ impl Leader {
             slow_store: None,
             problem: None,
             store_trouble: None,
+            deletion_trouble: None,
             bookmark_trouble: None,
             standby_problems: BTreeMap::new(),
             outbox: Vec::new(),

@@ -63,6 +63,7 @@ impl Leader {
             self.problem.clone(),
             self.store_trouble.clone(),
             self.bookmark_trouble.clone(),
+            self.deletion_trouble.clone(),
             self.timekeeper.problem(now),
         ];
         let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());

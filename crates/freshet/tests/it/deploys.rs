@@ -1,4 +1,4 @@
-//! Deploys with the real dbt and `pg_dump`, and named sources. The checks are in Python.
+//! Deploys with the real dbt and `pg_dump`, named sources, libpq, and other clouds' buckets. The checks are in Python.
 
 use std::process::Command;
 
@@ -43,4 +43,34 @@ fn a_given_publication_loses_no_change() {
 #[test]
 fn a_topic_of_protobuf_keeps_its_start_through_faults_a_move_and_a_restore() {
     check("named_sources.py", "kafka");
+}
+
+#[test]
+fn imported_enums_are_ordered_as_in_postgresql() {
+    check("named_sources.py", "enums");
+}
+
+#[test]
+fn a_kafka_table_renews_its_oauth_token() {
+    check("named_sources.py", "oauth");
+}
+
+#[test]
+fn the_store_can_be_in_azure() {
+    check("clouds.py", "azure");
+}
+
+#[test]
+fn the_store_can_be_at_google() {
+    check("clouds.py", "google");
+}
+
+#[test]
+fn a_source_trusts_the_certificates_that_libpq_does() {
+    check("libpq.py", "as_client");
+}
+
+#[test]
+fn psql_18_describes_relations_over_direct_tls() {
+    check("libpq.py", "as_server");
 }

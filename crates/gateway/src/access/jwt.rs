@@ -41,11 +41,15 @@ pub struct JwtOptions {
     pub issuer: Option<String>,
     /// `aud` must have this, since a provider signs the JWTs of all its applications with the same keys.
     pub audience: String,
+    /// The name of the claim that has the role or a list of roles, or else the path to it, with dots.
+    pub role_claim: String,
 }
 
 /// What a valid token says.
 pub(super) struct Claims {
-    pub role: String,
+    pub roles: Vec<String>,
+    /// The one that counts. It never changes, since the row filters depend on it.
+    pub role: std::sync::OnceLock<String>,
     /// Empty if it has no `sub`.
     pub subject: String,
     pub expires: Timestamp,
@@ -204,7 +208,7 @@ impl Verifier {
         for Key { key, .. } in set.keys.iter().filter(|key| key.may_have_signed(&header)) {
             match jsonwebtoken::decode::<Box<RawValue>>(token, key, &validation).map_err(|error| error.into_kind()) {
                 Ok(decoded) => {
-                    let claims = Arc::new(Claims::parse(decoded.claims.get(), now)?);
+                    let claims = Arc::new(Claims::parse(decoded.claims.get(), &self.options.role_claim, now)?);
                     set.remember(token, claims.clone());
                     return Ok(claims);
                 }
@@ -232,21 +236,27 @@ impl Verifier {
 }
 
 impl Claims {
-    fn parse(json: &str, now: Timestamp) -> Result<Claims> {
+    fn parse(json: &str, role_claim: &str, now: Timestamp) -> Result<Claims> {
         #[derive(Deserialize)]
         struct Known {
-            role: Option<String>,
             sub: Option<serde_json::Value>,
             exp: f64,
             nbf: Option<f64>,
         }
-        let Known { role, sub, exp, nbf } = serde_json::from_str(json).map_err(refusal)?;
+        let Known { sub, exp, nbf } = serde_json::from_str(json).map_err(refusal)?;
         let time = |seconds| Duration::try_from_secs_f64(seconds).ok().map(|since| Timestamp(0) + since);
         if nbf.is_some_and(|nbf| time(nbf.max(0.0)).is_none_or(|begins| begins > now + CLOCK_SKEW)) {
             return Err(refusal("it is not valid yet"));
         }
+        let all: serde_json::Value = serde_json::from_str(json).map_err(refusal)?;
+        let roles = match all.get(role_claim).unwrap_or_else(|| role_claim.split('.').fold(&all, |it, name| &it[name]))
+        {
+            serde_json::Value::String(role) => vec![role.clone()],
+            list => Vec::deserialize(list).map_err(|_| refusal(format!("it has no \"{role_claim}\"")))?,
+        };
         Ok(Claims {
-            role: role.ok_or_else(|| refusal("it has no \"role\""))?,
+            roles,
+            role: Default::default(),
             subject: sub.map(|subject| subject.to_string()).unwrap_or_default(),
             expires: time(exp).ok_or_else(|| refusal("its \"exp\" is not a time"))?,
             json: json.into(),

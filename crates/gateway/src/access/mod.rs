@@ -276,14 +276,23 @@ impl Gateway {
     }
 
     async fn authenticate_claims(&self, claims: Arc<Claims>) -> Result<Grant> {
-        let find =
-            |version: Arc<Version>| self.access.find(&version, Some(&version.catalog.tokens.get(&claims.role)?.digest));
+        let find = |version: Arc<Version>| {
+            let tokens = &version.catalog.tokens;
+            let mut known = claims.roles.iter().filter(|role| tokens.contains_key(*role));
+            let only = known.next().filter(|first| known.all(|other| other == *first))?;
+            self.access.find(&version, Some(&tokens.get(claims.role.get_or_init(|| only.clone()))?.digest))
+        };
         let bearer = match find(self.delivery.catalogs().newest().await?) {
             Some(bearer) => Some(bearer),
             None => find(self.delivery.catalogs().certain().await?),
         };
         let Some(bearer) = bearer.filter(|bearer| !bearer.rights.admin) else {
-            let message = format!("the JWT's role, \"{}\", is no token's name, or is an administrator's", claims.role);
+            let message = match &claims.roles[..] {
+                [role] => format!("the JWT's role, \"{role}\", is no token's name, or is an administrator's"),
+                roles => format!(
+                    "exactly one of the JWT's roles, {roles:?}, must be a token's name, and not an administrator's"
+                ),
+            };
             return Err(Error::new(Kind::Unauthorized, "unauthorized", message)
                 .hint("An administrator makes a role with `freshet token create NAME --subscribe VIEWS`."));
         };

@@ -31,6 +31,9 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     total "key bytes"(value: Any) -> Bytea = Codec::keys(&[value.1]).encode_values(&[value.0]);
 
+    partial "enum rank"(label: Text, labels: TextArray) -> Int4 = rank(label, labels)?;
+    total "enum label"(rank: Int4, labels: AnyArray) -> Any = item(labels, rank);
+
     total "unpadded"(s: Text) -> Text = s.trim_end_matches(' ');
     total "unpadded"(list: TextArray) -> TextArray = unpadded_items(list);
     total "fitted"(s: Text, length: Int4) -> Text = fitted_text(s, length as u32);
@@ -126,6 +129,18 @@ pub fn as_name(value: Value, ty: Type) -> Value {
         (Value::Bytes(bytes), Type::Array(element)) => Value::Bytes(name_items(List { bytes, element })),
         _ => value,
     }
+}
+
+fn rank(label: &str, labels: List) -> Result<i32> {
+    let wanted = array::of_values(Element::Text, [Value::Text(label.to_owned())]);
+    let unknown = || {
+        format!("invalid input value for enum: \"{label}\" is not among the labels that its column was created with")
+    };
+    labels
+        .items()
+        .position(|item| item == wanted)
+        .map(|at| at as i32 + 1)
+        .ok_or_else(|| Code::InvalidText.error(unknown()))
 }
 
 fn name_items(list: List) -> Vec<u8> {

@@ -236,7 +236,7 @@ async fn revoked_token_writes() {
 async fn status_shows_keys_password() {
     let mut cluster = Cluster::start(SCHEMA).await;
     let keys = "http://freshet:hunter2@127.0.0.1:9/hunter2/keys.json?api_key=hunter2".into();
-    let jwt = JwtOptions { keys, issuer: None, audience: "freshet".into() };
+    let jwt = JwtOptions { keys, issuer: None, audience: "freshet".into(), role_claim: "role".into() };
     let gateway = cluster.add_gateway(|options| options.jwt = Some(jwt)).await;
     let problems = loop {
         let problems = cluster.get(gateway, "/v1/status").await.1["problems"].to_string();

@@ -48,7 +48,7 @@ fn brokers(source: &KafkaSource) -> impl Iterator<Item = &str> {
 
 fn sqlstate(why: &str) -> &'static str {
     const OF_KAFKAS_CODES: [(i16, &str); 3] = [(3, "42P01"), (29, "42501"), (58, "28P01")];
-    let is_cause = |(code, _): &(i16, _)| why.contains(&freshet_kafka::Error::Refused(*code).to_string());
+    let is_cause = |(code, _): &(i16, _)| why.contains(&*freshet_kafka::explain(*code));
     OF_KAFKAS_CODES.into_iter().find(is_cause).map_or(UNREACHABLE, |(_, sqlstate)| sqlstate)
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_gateway::Result;
 use freshet_gateway::sources::PRODUCER_PREFIX;
 use freshet_kafka::{Bound, Client, Metadata, Reach};
-use freshet_plan::KafkaStart;
+use freshet_plan::{KafkaSource, KafkaStart};
 use freshet_protocol::gateway::Sequence;
 use freshet_uplink::Upload;
 use futures::future::{join_all, try_join, try_join_all};
@@ -83,6 +83,8 @@ pub(super) struct Feed {
     pub context: Context,
     pub topic: Topic,
     pub client: Arc<Client>,
+    /// After this long it must be made anew, for another token.
+    pub lifetime: Duration,
     pub registry: Option<Registry>,
     /// Those that the registry has given, or the one that the table has itself.
     pub schemas: Arc<RwLock<Schemas>>,
@@ -97,6 +99,10 @@ impl Feed {
         for (setting, name) in &topic.source.secrets {
             settings.insert(setting.clone(), context.secret(name).await?);
         }
+        let lifetime = match topic.source.settings.get(KafkaSource::TOKEN_URL) {
+            Some(url) => super::oauth::exchange_password(&mut settings, url).await?,
+            None => Duration::MAX,
+        };
         let registry = match &topic.source.registry {
             Some(registry) => Some(Registry::new(&context, registry, &topic.source).await?),
             None => None,
@@ -110,6 +116,7 @@ impl Feed {
             context,
             topic,
             client,
+            lifetime,
             registry,
             schemas,
             topic_id: OnceCell::new(),

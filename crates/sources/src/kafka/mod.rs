@@ -18,6 +18,7 @@ mod debezium;
 mod feed;
 mod fields;
 mod included;
+mod oauth;
 mod position;
 mod protobuf;
 mod reader;
@@ -82,7 +83,11 @@ impl Source for Topic {
 
     async fn run(self, context: Context) {
         loop {
-            let Err(problem) = async { Arc::new(Feed::new(context.clone(), self.clone()).await?).follow().await }.await;
+            let feed = async {
+                let feed = Arc::new(Feed::new(context.clone(), self.clone()).await?);
+                tokio::time::timeout(feed.lifetime, feed.follow()).await.ok().transpose()
+            };
+            let Err(problem) = feed.await else { continue };
             context.report(vec![self.problem(&problem)]);
             tokio::time::sleep(SURVEY_INTERVAL).await;
         }

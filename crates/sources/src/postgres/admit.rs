@@ -111,7 +111,8 @@ async fn ask(
             Err(Refusal { sqlstate, why }) => return Ok(Err(refusal(sqlstate, followed.problem(&why)))),
             Ok(upstream) => notices.extend(followed.table.live_columns().filter_map(|(index, column)| {
                 let (table, name) = (&followed.table.name, &column.name);
-                Some(format!("column \"{name}\" of table \"{table}\" {}", upstream.types[&index].notice(column.ty)?))
+                let notice = upstream.types[&index].notice(column.ty, followed.table.declared.get(&index))?;
+                Some(format!("column \"{name}\" of table \"{table}\" {notice}"))
             })),
         }
     }

@@ -90,7 +90,7 @@ fn table(name: &str, tree: &[Relation], sends_generated_columns: bool) -> Result
             Ok(()) => {
                 let ty = there.inferred();
                 // The types that have a notice of their own get it when the table is admitted.
-                if ty.starts_with("text") && there.base != "text" && there.notice(Type::Text).is_none() {
+                if ty.starts_with("text") && there.base != "text" && there.notice(Type::Text, None).is_none() {
                     notices.push(format!(
                         "column \"{}\" of table \"{name}\" is of type {} in PostgreSQL. Here it is text, and compares as text",
                         column.name, there.base

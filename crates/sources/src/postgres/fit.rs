@@ -18,6 +18,8 @@ pub(super) struct SourceType {
     pub modifier: i32,
     pub is_array: bool,
     pub is_enum: bool,
+    /// An enum's, in their order.
+    pub labels: Vec<String>,
     /// Whether its values, or their items, differ whenever their texts do. That is assumed of any type but numbers,
     /// times, truth values, bytes, `jsonb` and bits of a fixed length.
     pub is_textual: bool,
@@ -30,6 +32,7 @@ impl SourceType {
         const SHARED: &str = "bool int2 int4 int8 float4 float8 numeric varchar bytea uuid json jsonb date time timestamp timestamptz interval";
         let size = u32::try_from(self.modifier - 4).ok();
         let item = match (self.base.as_str(), size.map(|size| (size >> 16, size & 0xffff))) {
+            _ if !self.labels.is_empty() && !self.is_array => freshet_sql::enum_type(&self.labels),
             ("box", _) => return "text".to_owned(),
             ("numeric", Some((precision @ 1..=38, scale))) if scale <= precision => {
                 format!("numeric({precision}, {scale})")
@@ -63,9 +66,9 @@ impl SourceType {
     }
 
     /// How queries of a column of this type would differ from PostgreSQL's, although it has the same values.
-    pub fn notice(&self, here: Type) -> Option<&'static str> {
+    pub fn notice(&self, here: Type, declared: Option<&Declared>) -> Option<&'static str> {
         match (self.base.as_str(), item(here)) {
-            (_, Type::Text) if self.is_enum => Some(
+            (_, Type::Text) if self.is_enum && !matches!(declared, Some(Declared::Enum(_))) => Some(
                 "is an enum in PostgreSQL. Here it is text, so <, >, min, max and ORDER BY go by its spelling, and not by \
                  the order of its labels",
             ),

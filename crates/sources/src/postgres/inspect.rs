@@ -153,6 +153,7 @@ const SOURCE_TYPE: &str = "
     SELECT json_build_object(
         'base', concat(nullif(item.typnamespace::regnamespace::text, 'pg_catalog') || '.', item.typname),
         'modifier', typmod, 'is_array', is_array, 'is_enum', item.typtype = 'e',
+        'labels', ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = item.oid ORDER BY enumsortorder),
         'is_textual', item.typcategory NOT IN ('A', 'B', 'D', 'N', 'T')
             AND item.typoutput NOT IN ('jsonb_out'::regproc, 'byteaout'::regproc)
             AND (item.oid <> 'bit'::regtype OR typmod < 0))

@@ -1,19 +1,17 @@
-//! TLS to PostgreSQL, by libpq's `sslmode`: `disable`, `prefer` (the default), `require` or `verify-full`.
+//! TLS to PostgreSQL, by libpq's `sslmode`: `disable`, `prefer` (the default), `require`, `verify-ca` or `verify-full`.
+//!
+//! This is OpenSSL, since rustls refuses the certificates that the recipe in PostgreSQL's manual makes.
 
 use std::error::Error;
-use std::sync::Arc;
+use std::pin::Pin;
 
 use freshet_plan::PostgresDatabase;
-use rustls_platform_verifier::BuilderVerifierExt;
+use openssl::ssl::SslVerifyMode;
+use openssl::x509::verify::X509VerifyFlags;
+use openssl::x509::{X509, X509VerifyResult};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::{self, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use tokio_openssl::SslStream;
 
 /// A socket, with or without TLS.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
@@ -34,60 +32,28 @@ pub(super) async fn secure(mut socket: TcpStream, database: &PostgresDatabase) -
     if socket.read_u8().await? != b'S' {
         return if mode == "prefer" { Ok(Box::new(socket)) } else { Err("the server does not offer TLS".into()) };
     }
-    let builder =
-        ClientConfig::builder_with_provider(Arc::new(default_provider())).with_safe_default_protocol_versions()?;
-    let builder = match (database.settings.get("sslrootcert"), mode) {
-        (Some(file), _) => {
-            let mut roots = RootCertStore::empty();
+    let authorities = match database.settings.get("sslrootcert") {
+        Some(file) => {
             let pem = tokio::fs::read(file).await.map_err(|error| format!("can't read {file}: {error}"))?;
-            roots.add_parsable_certificates(CertificateDer::pem_slice_iter(&pem).flatten());
-            builder.with_root_certificates(roots)
+            Some(X509::stack_from_pem(&pem)?)
         }
-        (None, "verify-full") => builder.with_platform_verifier()?,
-        (None, _) => {
-            let verifier = AnyCertificate(builder.crypto_provider().signature_verification_algorithms);
-            builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
-        }
+        None => None,
     };
-    let connector = TlsConnector::from(Arc::new(builder.with_no_client_auth()));
-    Ok(Box::new(connector.connect(ServerName::try_from(database.host.clone())?, socket).await?))
-}
-
-/// As in libpq, `prefer` and `require` encrypt, but accept any certificate.
-#[derive(Debug)]
-struct AnyCertificate(WebPkiSupportedAlgorithms);
-
-impl ServerCertVerifier for AnyCertificate {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.0)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.0)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.supported_schemes()
+    // As in libpq, any certificate will do without an authority, and only `verify-full` looks at its name.
+    let (checks_name, has_authorities) = (mode == "verify-full", authorities.is_some());
+    let verifies = checks_name || has_authorities;
+    // Reading the machine's authorities takes tens of milliseconds.
+    let mut builder = tokio::task::spawn_blocking(|| freshet_kafka::trusting(authorities)).await??;
+    builder.set_verify(if verifies { SslVerifyMode::PEER } else { SslVerifyMode::NONE });
+    builder.verify_param_mut().set_flags(X509VerifyFlags::PARTIAL_CHAIN)?;
+    let ssl =
+        builder.build().configure()?.verify_hostname(checks_name).into_ssl(database.host.trim_end_matches('.'))?;
+    let mut stream = SslStream::new(ssl, socket)?;
+    match (Pin::new(&mut stream).connect().await, stream.ssl().verify_result()) {
+        (Ok(()), _) => Ok(Box::new(stream)),
+        (Err(_), why) if verifies && why != X509VerifyResult::OK => {
+            Err(format!("its certificate is not trusted: {why}").into())
+        }
+        (Err(error), _) => Err(error.into()),
     }
 }

@@ -7,6 +7,7 @@ use freshet_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Type, Value}
 use freshet_scalar::{self as scalar, coerce, nested, resolve};
 use sqlparser::ast;
 
+use super::enums::{labelled, unranked};
 use super::expr::row_fields;
 use super::function::Call;
 use super::query::sort_key;
@@ -113,7 +114,7 @@ impl Binder<'_> {
     fn filter_and_order(&mut self, call: &Call) -> Result<(Option<Expr>, Vec<SortKey>)> {
         let order = match call.order {
             [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => self.level().scope.row_order(),
-            keys => keys.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<_>>()?,
+            keys => keys.iter().map(|key| sort_key(self.context, self.expr(&key.expr)?, key)).collect::<Result<_>>()?,
         };
         Ok((call.filter.map(|filter| self.condition(filter)).transpose()?, order))
     }
@@ -128,7 +129,8 @@ impl Binder<'_> {
 
     fn register_formula(&mut self, formula: Formula) -> Result<Expr> {
         for call in formula.calls.iter().filter(|call| call.distinct) {
-            let is_by_arg = call.function.order().iter().all(|key| Some(&key.expr) == call.arg.as_ref());
+            let mut values = call.function.order().iter().map(|key| unranked(&key.expr).map_or(&key.expr, |it| &it[0]));
+            let is_by_arg = values.all(|value| Some(value) == call.arg.as_ref());
             Condition::INVALID_COLUMN_REFERENCE
                 .unless(is_by_arg, "an aggregate with DISTINCT can be ordered only by its argument")?;
         }
@@ -232,6 +234,7 @@ impl Binder<'_> {
                     Value::Null if matches!(self.parameters, super::Parameters::Inferred(_)) => 0,
                     _ => return Err(Condition::INVALID_PARAMETER.error("a percentile must be between 0 and 1")),
                 };
+                refuse(continuous && unranked(&key.expr).is_some(), "percentile_cont of an enum")?;
                 let is_interpolated = continuous && key.expr.ty != Type::Interval;
                 let arg = if is_interpolated { coerce(key.expr.clone(), Type::Float8)? } else { key.expr.clone() };
                 vec![exprs::aggregate(
@@ -239,6 +242,7 @@ impl Binder<'_> {
                     arg,
                 )]
             }
+            ("min" | "max", [arg]) => vec![of_one(name, self.context.ranked(self.expr(arg)?))?],
             (_, [arg]) if OF_ONE.contains(&name) => vec![of_one(name, self.expr(arg)?)?],
             (_, [y, x]) if OF_PAIRS.contains(&name) => {
                 refuse(call.distinct, "DISTINCT in an aggregate of two arguments")?;
@@ -341,6 +345,7 @@ impl Formula {
             }
             _ => call,
         };
+        let labels = self.calls[0].arg.as_ref().and_then(unranked).map(|[_, labels]| labels.clone());
         let mut results: Vec<Expr> = self.calls.into_iter().map(counting_rows).map(result).collect();
         let json_type = if self.name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
         match self.name.as_str() {
@@ -355,6 +360,9 @@ impl Formula {
             }
             "bit_and" | "bit_or" => bits::value(results),
             name if OF_PAIRS.contains(&name) => regression::value(name, results),
+            "min" | "max" | "mode" | "percentile_disc" if let Some(labels) = labels => {
+                Ok(labelled(results.remove(0), labels))
+            }
             _ => Ok(results.remove(0)),
         }
     }

@@ -92,6 +92,10 @@ impl Binder<'_> {
                     .unless(is_array, "unnest takes an array, and jsonb_array_elements takes JSON")?;
                 return Ok(Some(RowSource::of_items(array)));
             }
+            // No table is a partition.
+            ("pg_partition_ancestors", _) => {
+                return Ok(Some(RowSource::of_items(null(Type::Array(freshet_plan::Element::Int8)))));
+            }
             ("string_to_table" | "regexp_split_to_table", _) => (name.replace("_table", "_array"), Shape::Item),
             ("generate_subscripts" | "json_object_keys" | "jsonb_object_keys", _) => {
                 (format!("{name} rows"), Shape::Item)
@@ -233,6 +237,11 @@ impl Binder<'_> {
                 if element.ty() == Type::Text { Taken::As(kind) } else { Taken::Converted(of_any_size(element.ty())) };
             self.context.note_taken(&value, taken);
         }
+        let is_ordering = matches!(op.as_str(), "<" | "<=" | ">" | ">=");
+        crate::error::refuse(
+            is_ordering && self.context.labels_of(&value).is_some(),
+            "ordering an enum against an array",
+        )?;
         // Without items, only the array's type tells what the value must be.
         let Some(mut items) = items.filter(|items: &Vec<Expr>| !items.is_empty() || list.ty == Type::Text) else {
             return Ok(nested::quantified(value, &op, list, all)?);

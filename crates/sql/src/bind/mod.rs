@@ -7,6 +7,7 @@
 mod aggregate;
 mod array;
 mod bits;
+pub mod enums;
 mod event_time;
 mod expr;
 mod first_use;

@@ -53,7 +53,7 @@ pub fn declared(written: &DataType) -> Option<Declared> {
         DataType::Varchar(length) | DataType::CharacterVarying(length) | DataType::CharVarying(length) => {
             Some(Declared::Varchar(length.as_ref().and_then(count)))
         }
-        _ => None,
+        other => super::enums::labels(other).map(|labels| Declared::Enum(super::enums::hash(&labels))),
     }
 }
 
@@ -154,6 +154,7 @@ impl Context<'_> {
             ExprKind::Column(id) => self.declared.borrow().get(id).copied(),
             ExprKind::Call(Function::Named(name), args) if name == UNPADDED => Some(Declared::Char(cut_to(&args[0]))),
             ExprKind::Call(Function::Named(name), _) if name == AS_NAME => Some(Declared::Name),
+            ExprKind::Call(Function::Named(name), args) if name == super::enums::LABEL => self.enum_with(&args[1]),
             // Its type is that in which it compares its first argument.
             ExprKind::Call(Function::Named(name), args) if name == "nullif" => self
                 .common(args)
@@ -214,7 +215,7 @@ impl Context<'_> {
             (None, Some(Declared::Varchar(_))) if is_retyped(&value) && as_literal(&args(&value)[0]).is_some() => {
                 retyped(value)
             }
-            (Some(Declared::Name), Some(Declared::Varchar(_))) => retyped(retyped(value)),
+            (Some(Declared::Name | Declared::Enum(_)), Some(Declared::Varchar(_))) => retyped(retyped(value)),
             // The casts would hide that `a` and `a::text` are one grouping key, and only matter beside a `char(n)`.
             (None | Some(Declared::Varchar(_)), _)
                 if !self.asks_for_types.get() && !self.declared.borrow().values().any(Declared::is_padded) =>
@@ -486,6 +487,7 @@ impl Context<'_> {
     /// Trims what the expression compares a `char(n)` with, or yields in its place.
     pub(super) fn trim_operands(&self, expr: &mut Expr) {
         use Function::{And, Case, Coalesce, Compare, In, IsNotDistinctFrom, Named, Not, Or};
+        self.rank_operands(expr);
         let ExprKind::Call(function, args) = &mut expr.kind else { return };
         match function {
             Compare(_) | In | IsNotDistinctFrom => self.trim_compared(args),

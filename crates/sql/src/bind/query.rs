@@ -29,10 +29,14 @@ pub fn alias_columns(alias: &ast::TableAlias) -> Vec<String> {
     alias.columns.iter().map(|column| identifier(&column.name)).collect()
 }
 
-pub fn sort_key(expr: Expr, written: &ast::OrderByExpr) -> Result<SortKey> {
+pub fn sort_key(context: &crate::rel::Context, expr: Expr, written: &ast::OrderByExpr) -> Result<SortKey> {
     refuse(matches!(written.options.sort, Some(OrderBySort::Using(_))), "ORDER BY .. USING")?;
     let descending = written.options.sort == Some(OrderBySort::Desc);
-    Ok(SortKey { expr, descending, nulls_first: written.options.nulls_first.unwrap_or(descending) })
+    Ok(SortKey {
+        expr: context.ranked(expr),
+        descending,
+        nulls_first: written.options.nulls_first.unwrap_or(descending),
+    })
 }
 
 pub fn unsupported_recursion(name: &str) -> Error {
@@ -219,7 +223,11 @@ impl Binder<'_> {
         let mut query = scope.clone().into_query(query.rel);
         self.within(scope, |binder| {
             for key in order_by {
-                query.order.push(sort_key(binder.output_or_expr(&key.expr, &query.names, &query.outputs)?, key)?);
+                query.order.push(sort_key(
+                    binder.context,
+                    binder.output_or_expr(&key.expr, &query.names, &query.outputs)?,
+                    key,
+                )?);
             }
             binder.attach(&mut query.rel, query.order.iter().map(|key| &key.expr))?;
             Ok(query)

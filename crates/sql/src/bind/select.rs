@@ -59,7 +59,7 @@ impl Binder<'_> {
         let mut order = Vec::new();
         for key in order_by {
             for field in self.key_fields(&key.expr, &names, &outputs)? {
-                let field = sort_key(field, key)?;
+                let field = sort_key(self.context, field, key)?;
                 // `NULLS FIRST` is about a row as a whole. Within it, NULL is always the greatest value.
                 order.push(if is_row(&key.expr) { SortKey { nulls_first: field.descending, ..field } } else { field });
             }
@@ -67,6 +67,7 @@ impl Binder<'_> {
         let distinct_on = if let Some(Distinct::On(exprs)) = &select.distinct { &exprs[..] } else { &[] };
         let distinct_on = distinct_on.iter().map(|expr| self.key_fields(expr, &names, &outputs));
         let mut distinct_on = distinct_on.collect::<Result<Vec<_>>>()?.concat();
+        distinct_on.iter_mut().for_each(|key| _ = self.context.rank_all(std::slice::from_mut(key)));
         self.level().clause = Clause::Having;
         let after_keys = self.context.uses_met();
         let mut having = self.conjuncts(select.having.as_ref())?;

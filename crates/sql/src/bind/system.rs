@@ -300,6 +300,9 @@ impl<'a> Binder<'a> {
                 let words = scalar::text::keywords().map(|word| vec![Value::Text(word.to_owned())]).collect();
                 self.source(Op::Values(words), &texts(&["word"]))?
             }
+            ("pg_available_extensions", []) => {
+                self.source(Op::Values(Vec::new()), &texts(&["name", "default_version", "comment"]))?
+            }
             ("pg_options_to_table", [_]) => {
                 let source = self.row_source("unnest", args)?;
                 let mut query = self.rows_of(source.as_slice(), name)?;

@@ -95,7 +95,11 @@ impl Binder<'_> {
         };
         let partition =
             spec.partition_by.iter().flat_map(row_fields).map(|expr| self.expr(expr)).collect::<Result<_>>()?;
-        let order = spec.order_by.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<Vec<_>>>()?;
+        let order = spec
+            .order_by
+            .iter()
+            .map(|key| sort_key(self.context, self.expr(&key.expr)?, key))
+            .collect::<Result<Vec<_>>>()?;
         let mut over = Over { partition, order, frame: UP_TO_PEERS };
         if let Some(ast::WindowFrame { units, start_bound: start, end_bound }) = &spec.window_frame {
             let end = end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);

@@ -179,7 +179,7 @@ impl<'a> Binder<'a> {
                 is_changed =
                     update.selection.as_ref().map_or(Ok(boolean(true)), |condition| binder.condition(condition))?;
                 let after = binder.context.uses_met();
-                binder.assign_all(&update.assignments, table, &mut changed)?;
+                binder.assign_all(&update.assignments, table, &mut changed, &new)?;
                 binder.context.met_sooner(before, after);
             }
             binder.context.spell_row(table, &mut changed);
@@ -198,11 +198,22 @@ impl<'a> Binder<'a> {
         }
     }
 
-    fn assign_all(&mut self, assignments: &[ast::Assignment], table: &Table, row: &mut [Expr]) -> Result<()> {
+    /// A column of the key may only be set to itself, or to its equal in the `excluded` row of an upsert.
+    fn assign_all(
+        &mut self,
+        assignments: &[ast::Assignment],
+        table: &Table,
+        row: &mut [Expr],
+        excluded: &[crate::rel::Var],
+    ) -> Result<()> {
         for ast::Assignment { target, value } in assignments {
             let AssignmentTarget::ColumnName(name) = target else { return Err(Error::unsupported("assigning a row")) };
             let at = positions(table, [name].into_iter())?[0];
             if table.key.iter().flatten().any(|key| *key == at) {
+                let is_same = |value: Expr| value == row[at] || excluded.get(at).is_some_and(|it| it.expr() == value);
+                if !is_default(value) && is_same(self.expr(value)?) {
+                    continue;
+                }
                 return Err(
                     Error::unsupported("updating a primary key").hint("INSERT the new row and DELETE the old one.")
                 );
@@ -265,7 +276,7 @@ impl<'a> Binder<'a> {
                 let first = TopN::first(partition, Vec::new());
                 rel = rel.then(Op::TopN(first), Vec::new());
             }
-            binder.assign_all(assignments, table, &mut row)?;
+            binder.assign_all(assignments, table, &mut row, &[])?;
             binder.context.spell_row(table, &mut row);
             binder.attach(&mut rel, &row)?;
             Ok((id, rel, row))

@@ -4,9 +4,9 @@ use freshet_plan::{Column, Relation, Table, TableSource};
 use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 
-use super::table::{position, set_option, unsupported_constraint, whole_name};
+use super::table::{column_type, note_enum, position, set_option, unsupported_constraint, whole_name};
 use super::{Bound, Definer};
-use crate::bind::{data_type, declared};
+use crate::bind::declared;
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{Action, Alter, DropRelations, RelationKind, identifier, parse_query};
 use crate::{Condition, Result};
@@ -116,7 +116,8 @@ impl Definer<'_> {
                 unsupported_constraint(&option.option).hint("A column that is added is NULL in the earlier rows.")
             );
         }
-        let ty = data_type(&column.data_type)?;
+        let ty = column_type(&column.data_type)?;
+        note_enum(self.catalog, id, &column.data_type)?;
         let added = self.next_id();
         let table = self.altered(id);
         table.declared.extend(declared(&column.data_type).map(|declared| (table.columns.len(), declared)));

@@ -146,10 +146,12 @@ impl<'a> Definer<'a> {
         })
     }
 
-    /// Forgets the stops of views that are gone, and each former name that a materialized view has in the end. Subscribers
-    /// who use such a name then follow that view. Live queries likewise follow whatever has taken a vacated name.
+    /// Forgets unused enums, the stops of views that are gone, and each former name that a materialized view has in the end.
+    /// Subscribers who use such a name then follow that view. Live queries likewise follow whatever has taken a vacated name.
     fn forget_what_is_gone(&mut self) {
-        let Catalog { views, former_names, vacated_names, left_stopped, origins, .. } = self.catalog;
+        let Catalog { views, former_names, vacated_names, left_stopped, origins, enums, tables, .. } = self.catalog;
+        let declared = || tables.values().flat_map(|table| table.declared.values());
+        enums.retain(|hash, _| declared().any(|it| *it == freshet_plan::Declared::Enum(*hash)));
         vacated_names.retain(|name, _| !self.names.contains_key(name));
         left_stopped.retain(|view, _| views.contains_key(view));
         origins.retain(|view, _| views.contains_key(view));
@@ -234,6 +236,7 @@ impl<'a> Definer<'a> {
             }
             self.catalog.sources.insert(id, source);
         }
+        create.columns.iter().try_for_each(|column| table::note_enum(self.catalog, id, &column.data_type))?;
         self.secure_next_version(&table.name, &table.columns, &[]);
         self.add_table(id, table);
         self.add_constraints(id, create)?;

@@ -30,9 +30,12 @@ pub(super) const CONNECTION_OPTIONS: &[Known] = &[
     ("kafka_topic", "", &[]),
     ("kafka_brokers", "bootstrap.servers", &[]),
     ("kafka_security_protocol", "security.protocol", &["PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL"]),
-    ("kafka_sasl_mechanism", "sasl.mechanism", &["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"]),
+    ("kafka_sasl_mechanism", "sasl.mechanism", &["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512", "OAUTHBEARER"]),
     ("kafka_sasl_username", "sasl.username", &[]),
     ("kafka_sasl_password_secret", "sasl.password", &[]),
+    ("kafka_oauth_token_url", KafkaSource::TOKEN_URL, &[]),
+    ("kafka_oauth_scope", KafkaSource::TOKEN_SCOPE, &[]),
+    ("kafka_oauth_extensions", "sasl.oauthbearer.extensions", &[]),
     ("kafka_ssl_ca_pem", "ssl.ca.pem", &[]),
     ("kafka_ssl_certificate_pem", "ssl.certificate.pem", &[]),
     ("kafka_ssl_key_secret", "ssl.key.pem", &[]),
@@ -60,7 +63,7 @@ const SOURCE_OPTIONS: &[Known] = &[
 const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
 /// The parameters that the query string of a `postgres_url` may set.
 const URL_SETTINGS: &[&str] = &["user", "sslmode", "sslrootcert"];
-const SSL_MODES: &[&str] = &["disable", "prefer", "require", "verify-full"];
+const SSL_MODES: &[&str] = &["disable", "prefer", "require", "verify-ca", "verify-full"];
 
 pub type Options = BTreeMap<&'static str, String>;
 
@@ -286,7 +289,16 @@ fn client(options: &mut Options) -> Result<[BTreeMap<String, String>; 2]> {
     let uses_tls = settings.get("security.protocol").is_some_and(|protocol| protocol.ends_with("SSL"));
     let count = |prefix| settings.keys().filter(|setting| setting.starts_with(prefix)).count();
     let sasl = "a kafka_security_protocol with SASL goes together with a mechanism, a username and a password";
-    INVALID.unless(count("sasl.") == if uses_sasl { 3 } else { 0 }, sasl)?;
+    let uses_oauth = settings.get("sasl.mechanism").is_some_and(|mechanism| mechanism == "OAUTHBEARER");
+    let (token_url, of_oauth) = (settings.get(KafkaSource::TOKEN_URL), count("sasl.oauthbearer."));
+    INVALID.unless(
+        if uses_oauth { token_url.is_some() } else { of_oauth == 0 },
+        "OAUTHBEARER and kafka_oauth_token_url go together",
+    )?;
+    token_url
+        .map(|url| parse_url("kafka_oauth_token_url", url, ["https", "http"], "kafka_sasl_password_secret"))
+        .transpose()?;
+    INVALID.unless(count("sasl.") - of_oauth == if uses_sasl { 3 } else { 0 }, sasl)?;
     INVALID.unless(uses_tls || count("ssl.") == 0, "the kafka_ssl options need a kafka_security_protocol with SSL")?;
     let secrets = SECRETS.iter().filter_map(|setting| settings.remove_entry(*setting)).collect();
     Ok([settings, secrets])
@@ -422,6 +434,9 @@ pub(super) fn database(url: &str, password_secret: Option<String>, slot: u32) ->
     INVALID.unless(are_known, format_args!("a postgres_url may set only {}", URL_SETTINGS.join(", ")))?;
     let is_mode = settings.get("sslmode").is_none_or(|mode| SSL_MODES.contains(&mode.as_str()));
     INVALID.unless(is_mode, format_args!("sslmode must be one of {}", SSL_MODES.join(", ")))?;
+    let lacks_authority =
+        settings.get("sslmode").is_some_and(|mode| mode == "verify-ca") && !settings.contains_key("sslrootcert");
+    INVALID.unless(!lacks_authority, "sslmode=verify-ca needs an sslrootcert")?;
     let user = settings.entry("user".to_owned()).or_insert_with(|| decoded(url.username())).clone();
     INVALID.unless(!user.is_empty(), "a postgres_url needs a user, as in postgresql://user@host/database")?;
     Ok(PostgresDatabase {

@@ -189,6 +189,7 @@ fn stage(catalog: &mut Catalog, after: Catalog, mut pending: PendingSwap) {
     }
     catalog.left_stopped.extend(after.left_stopped);
     catalog.origins.extend(after.origins);
+    catalog.enums.extend(after.enums);
     catalog.next_id = after.next_id;
     catalog.pending.push(pending);
 }

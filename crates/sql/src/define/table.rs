@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use freshet_plan::{Catalog, Column, Table, TimestampUnit, Type, Value, Watermark};
+use freshet_protocol::TableId;
 use freshet_scalar::{self as scalar};
 use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
 
 use super::check_columns;
 use super::source::is_source_option;
-use crate::bind::{data_type, declared, literal};
+use crate::bind::{data_type, declared, enums, literal};
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{CreateTable, identifier, whole_identifier};
 use crate::{Condition, Error, Result};
@@ -21,7 +22,7 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
     }
     let (mut columns, mut required, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     for (at, column) in create.columns.iter().enumerate() {
-        columns.push(Column { name: identifier(&column.name), ty: data_type(&column.data_type)? });
+        columns.push(Column { name: identifier(&column.name), ty: column_type(&column.data_type)? });
         for option in &column.options {
             match &option.option {
                 ColumnOption::NotNull => required.push(at),
@@ -70,6 +71,24 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
     }
     (0..create.columns.len()).for_each(|at| _ = table.add_spelling(at));
     Ok(table)
+}
+
+/// A column may have a type that no cast has.
+pub(super) fn column_type(written: &ast::DataType) -> Result<Type> {
+    if enums::labels(written).is_some() { Ok(Type::Text) } else { data_type(written) }
+}
+
+/// Keeps the labels of a table's new column, if it is an enum.
+pub(super) fn note_enum(catalog: &mut Catalog, table: TableId, written: &ast::DataType) -> Result<()> {
+    let Some(labels) = enums::labels(written) else { return Ok(()) };
+    // Nothing here checks that a value is one of the labels.
+    if catalog.followed(table).is_none() {
+        return Err(
+            Error::unsupported("an enum in a table that does not follow PostgreSQL").hint("Use TEXT with a CHECK.")
+        );
+    }
+    let kept = catalog.enums.entry(enums::hash(&labels)).or_insert_with(|| labels.clone());
+    INVALID.unless(*kept == labels, "another enum's labels have the same hash")
 }
 
 /// The positions of the columns that a key lists.

@@ -7,6 +7,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::tokens::{Offsets, is_word, tokenize};
 use super::{expected, identifier, relation_name, split};
+use crate::error::refuse;
 use crate::{Condition, Error, Result, Statement};
 
 /// A statement that the connection carries out itself, and that is not planned.
@@ -249,6 +250,16 @@ fn copy_format(parser: &mut Parser) -> Result<CopyFormat> {
             "header" => header = !skip(parser, &["false", "off"]) | skip(parser, &["true", "on"]),
             "delimiter" => delimiter = Some(value(parser)?),
             "null" => null = Some(value(parser)?),
+            "quote" | "escape" => refuse(value(parser)? != "\"", &format!("COPY with another {option} than \""))?,
+            "encoding" => refuse(
+                !value(parser)?.replace('-', "").eq_ignore_ascii_case("utf8"),
+                "COPY in another encoding than UTF8",
+            )?,
+            // It only spares PostgreSQL a vacuum.
+            "freeze" => _ = skip(parser, &["true", "on", "false", "off"]),
+            "default" | "force" | "force_quote" | "force_null" | "force_not_null" | "on_error" => {
+                return Err(Error::unsupported(format_args!("COPY with {}", option.to_uppercase())));
+            }
             other => return Err(unknown_option(other).hint("The options are FORMAT, HEADER, DELIMITER and NULL.")),
         }
         _ = is_list && parser.consume_token(&Token::Comma);

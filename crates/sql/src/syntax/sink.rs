@@ -4,7 +4,8 @@ use sqlparser::ast::SqlOption;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 
-use super::source::{head, take_word};
+use super::directive::skip;
+use super::source::head;
 use super::{expected, relation_name, whole_identifier};
 use crate::Result;
 
@@ -50,10 +51,10 @@ pub fn statement(parser: &mut Parser) -> Result<Option<SinkStatement>> {
             SinkAction::Drop
         }
         _ if parser.peek_keyword(Keyword::SET) => SinkAction::Set(parser.parse_options(Keyword::SET)?),
-        _ if take_word(parser, "pause") => SinkAction::Pause,
-        _ if take_word(parser, "resume") => {
+        _ if skip(parser, &["pause"]) => SinkAction::Pause,
+        _ if skip(parser, &["resume"]) => {
             let from_now = parser.parse_keyword(Keyword::FROM);
-            if from_now && !take_word(parser, "now") {
+            if from_now && !skip(parser, &["now"]) {
                 return expected(parser, "NOW");
             }
             SinkAction::Resume { from_now }

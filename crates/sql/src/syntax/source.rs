@@ -5,6 +5,7 @@ use sqlparser::ast::{self, Ident, SqlOption};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser};
 
+use super::directive::skip;
 use super::tokens::is_word;
 use super::{CreateTable, Syntax, expected, identifier, parse_type};
 use crate::Result;
@@ -43,7 +44,7 @@ pub struct Import {
 
 /// For any other statement, returns `None` and consumes nothing.
 pub fn statement(parser: &mut Parser) -> Result<Option<Syntax>> {
-    if take_word(parser, "import") {
+    if skip(parser, &["import"]) {
         return import(parser).map(Syntax::Import).map(Some);
     }
     let Some((verb, is_conditional)) = head(parser, "source") else { return Ok(None) };
@@ -94,7 +95,7 @@ pub fn clauses(parser: &mut Parser, create: &mut CreateTable) -> Result<()> {
         if create.from.is_none() && parser.parse_keyword(Keyword::FROM) {
             create.from = Some(identifier(&parser.parse_identifier()?));
             for (word, option) in [("table", "postgres_table"), ("topic", "kafka_topic")] {
-                if take_word(parser, word) {
+                if skip(parser, &[word]) {
                     let value = ast::Expr::Value(parser.parse_value()?);
                     create.options.push(SqlOption::KeyValue { key: Ident::new(option), value });
                 }
@@ -111,7 +112,7 @@ pub fn clauses(parser: &mut Parser, create: &mut CreateTable) -> Result<()> {
 }
 
 fn include(parser: &mut Parser, create: &mut CreateTable) -> Result<()> {
-    let Some(part) = Included::ALL.into_iter().find(|part| take_word(parser, &part.name().to_lowercase())) else {
+    let Some(part) = Included::ALL.into_iter().find(|part| skip(parser, &[&part.name().to_lowercase()])) else {
         return expected(parser, "TIMESTAMP, KEY, PARTITION, OFFSET or HEADERS");
     };
     parser.expect_keyword_is(Keyword::AS)?;
@@ -121,12 +122,4 @@ fn include(parser: &mut Parser, create: &mut CreateTable) -> Result<()> {
         create.columns.push(ast::ColumnDef { name, data_type: parse_type(part.type_name())?, options: Vec::new() });
     }
     Ok(())
-}
-
-pub fn take_word(parser: &mut Parser, word: &str) -> bool {
-    let is_next = is_word(Some(parser.peek_token_ref()), &[word]);
-    if is_next {
-        parser.advance_token();
-    }
-    is_next
 }

@@ -76,7 +76,7 @@ class Screens:
             task.cancel()
 
     async def follow(self, number):
-        claims = {"sub": f"d{number}", "role": "dispatcher", "aud": "freshet", "exp": int(time.time()) + 3600}
+        claims = {"sub": f"d{number}", "realm": {"roles": ["staff", "dispatcher"]}, "aud": "freshet", "exp": int(time.time()) + 3600}
         token, epoch, turn = jwt.encode(claims, self.key, "EdDSA", {"kid": "k"}), 0, number
         while True:
             turn += 1
@@ -131,7 +131,7 @@ def screens():
         folder, hook = Path(name), {"https://example.com": receiver.url}
         (folder / "keys").write_text(json.dumps({"keys": [jwt.algorithms.OKPAlgorithm.to_jwk(key.public_key(), as_dict=True) | {"kid": "k"}]}))
         (folder / "hook").write_text(receiver.secret)
-        flags = {"gateway": ["--jwt-keys", folder / "keys", "--jwt-audience", "freshet", "--secrets", folder]}
+        flags = {"gateway": ["--jwt-keys", folder / "keys", "--jwt-audience", "freshet", "--jwt-role-claim", "realm.roles", "--secrets", folder]}
         layout = {"gateways": 2, "flags": flags, "token": ADMINISTRATOR}
         with rig.Cluster(**layout) as cluster:
             cluster.run(GUIDE[0][2])

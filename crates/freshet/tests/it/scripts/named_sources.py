@@ -61,8 +61,7 @@ def problems(cluster):
     return str(cluster.ask("GET", "/v1/status")[1].get("problems"))
 
 
-def agrees(cluster, server):
-    queries = ["TABLE ops.ports ORDER BY 1", "TABLE ops.loads ORDER BY 1", "SELECT sum(kg) FROM ops.loads WHERE state = 'new' AND due > now()"]
+def agrees(cluster, server, queries=("TABLE ops.ports ORDER BY 1", "TABLE ops.loads ORDER BY 1")):
     psql = ["psql", "-qAtX", "-c", "SET timezone = 'UTC'", *(f"--command={query}" for query in queries)]
     expected = server.program(*psql, *server.client)
 
@@ -137,6 +136,51 @@ def import_and_move():
                 server.sql("DELETE FROM ops.loads WHERE id < 9")
                 with start() as second:
                     agrees(second, server)
+
+
+ORDERINGS = """
+    SELECT id, state FROM ops.loads WHERE due > now() ORDER BY state DESC, id LIMIT 4
+    SELECT state, count(*) FROM ops.loads GROUP BY 1 ORDER BY 1
+    SELECT state::text FROM ops.loads GROUP BY state ORDER BY 1
+    SELECT state::varchar FROM ops.loads GROUP BY ROLLUP (state) ORDER BY 1
+    SELECT state FROM ops.loads GROUP BY ROLLUP (state) ORDER BY 1
+    SELECT DISTINCT state FROM ops.loads ORDER BY state
+    SELECT DISTINCT ON (state) state, id FROM ops.loads ORDER BY state, id
+    SELECT min(state), max(state), min(state::text), max(state) > 'loaded', mode() WITHIN GROUP (ORDER BY state) FROM ops.loads
+    SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY state), array_agg(DISTINCT state ORDER BY state) FROM ops.loads
+    SELECT id % 6, min(state) FROM ops.loads GROUP BY 1 ORDER BY 2, 1
+    SELECT state < 'loaded', 'loaded' <= state, state BETWEEN 'new' AND 'loaded', (state, id) > ('loaded', 2) FROM few ORDER BY id
+    SELECT greatest(state, 'loaded'), least(state, 'loaded') < 'delivered', state IN ('new', 'loaded'), state < NULL FROM few ORDER BY id
+    SELECT id FROM few ORDER BY coalesce(state, 'new'), CASE WHEN id > 2 THEN state END, nullif(state, 'new'), id
+    SELECT rank() OVER (ORDER BY state), max(state) OVER (ORDER BY id), lag(state) OVER (ORDER BY id) < state FROM few ORDER BY id
+    SELECT state < ALL (SELECT state FROM few WHERE id < 3), state < (SELECT max(state) FROM few) FROM few ORDER BY id
+    SELECT (SELECT state FROM ops.loads l WHERE l.id = few.id) FROM few ORDER BY 1
+    SELECT (SELECT max(state) FROM ops.loads l WHERE l.id = few.id) FROM few ORDER BY 1
+    SELECT state FROM few UNION SELECT 'new' ORDER BY 1
+    SELECT state FROM few a FULL JOIN few b USING (state) ORDER BY 1
+    SELECT a.id, b.id FROM few a JOIN few b ON a.state < b.state ORDER BY 1, 2
+    WITH c AS (SELECT array_agg(state) AS states FROM few) SELECT s FROM c, unnest(states) s ORDER BY 1
+    SELECT string_agg(id::text, ',' ORDER BY state, id) FROM few
+    SELECT * FROM latest WHERE state > 'new' ORDER BY state"""
+
+
+def enums():
+    views = """CREATE VIEW few AS SELECT id, state FROM ops.loads WHERE id < 8;
+               CREATE MATERIALIZED VIEW latest AS SELECT id % 3 AS n, max(state) AS state FROM ops.loads GROUP BY 1"""
+    with Postgres() as server, rig.Cluster() as cluster:
+        server.sql(f"{OPS} INSERT INTO ops.loads VALUES (0, 0); {views}")
+        server.sql("ALTER TYPE ops.state ADD VALUE 'it''s a \\'")
+        source = f"CREATE SOURCE erp WITH (postgres_url = 'postgresql://postgres@127.0.0.1:{server.port}')"
+        cluster.run(f"{source}; CREATE SCHEMA ops; IMPORT FOREIGN SCHEMA ops LIMIT TO (loads) FROM SERVER erp INTO ops")
+        cluster.run(f"DROP TABLE ops.loads; {cluster.run('SHOW CREATE TABLE ops.loads')[0][1]}; {views}")
+        for query in ORDERINGS.strip().splitlines():
+            here = subprocess.run([server.programs / "psql", "-qAtXc", query, cluster.dsn()], capture_output=True, text=True)
+            assert here.stdout.strip() == server.sql(query), (here, server.sql(query))
+        server.sql("ALTER TYPE ops.state ADD VALUE 'lost' BEFORE 'new'")
+        server.sql("UPDATE ops.loads SET state = 'lost' WHERE id = 1")
+        comes_to(cluster, "SELECT id FROM few WHERE state = 'lost'", [[1]])
+        assert refusal(cluster, "SELECT id FROM few ORDER BY state") == refusal(cluster, "SELECT min(state) FROM few") == "22P02"
+        assert refusal(cluster, "TABLE latest") and refusal(cluster, "CREATE TABLE own (e ENUM ('a'))") == "0A000"
 
 
 def publications():
@@ -267,6 +311,62 @@ def kafka():
             send(ping(truckId=7))
             with start() as second:
                 comes_to(second, "SELECT truckid FROM pings ORDER BY 1", [[3], [4], [5], [6], [7]])
+
+
+class Issuer(Server):
+    """Gives out tokens that last for eight seconds, and are their own times of expiry."""
+
+    def answer(self, request, body):
+        is_known = request.headers["Authorization"] == "Basic YXBwOnNlc2FtZQ==" and body == b"grant_type=client_credentials&scope=a+b"
+        return (200, {"access_token": str(time.time() + 8), "expires_in": 8}) if is_known else (401, {})
+
+
+def guard(client, broker, tokens):
+    """Stands in for a broker's OAUTHBEARER, for Freshet's connections. All other requests go on to the broker."""
+    host, port = broker.address.split(":")
+    with client, socket.create_connection((host, int(port))) as server, contextlib.suppress(OSError):
+        requests, answers, expiry = client.makefile("rb"), server.makefile("rb"), 0
+        while request := requests.read(int.from_bytes(requests.read(4))):
+            if (key := request[1]) == 17:
+                answer = request[4:8] + bytes(6)
+            elif key == 36:
+                login = re.search(rb"n,,\x01auth=Bearer ([\d.]+)\x01pool=p\x01\x01$", request)
+                tokens.add(expiry := float(login[1]) if login else 0)
+                answer = request[4:8] + (bytes(8) if login else bytes(7) + b"\x02{}")
+            elif key == 18 or time.time() < expiry or b"freshet" not in request:
+                server.sendall(len(request).to_bytes(4) + request)
+                answer = answers.read(int.from_bytes(answers.read(4)))
+            else:
+                return
+            client.sendall(len(answer).to_bytes(4) + answer)
+
+
+def oauth():
+    front, tokens = socket.create_server(("127.0.0.1", 0)), set()
+    address = f"127.0.0.1:{front.getsockname()[1]}"
+    with Broker(address) as broker, Issuer() as issuer, tempfile.TemporaryDirectory() as secrets:
+
+        def accept():
+            while True:
+                threading.Thread(target=guard, args=(front.accept()[0], broker, tokens), daemon=True).start()
+
+        spawn(accept)
+        Path(secrets, "app").write_text("sesame")
+        manager, producer = admin.AdminClient({"bootstrap.servers": address}), Producer({"bootstrap.servers": address})
+        manager.create_topics([admin.NewTopic("t", 1, 1)])["t"].result()
+        create = f"""CREATE SOURCE bus WITH (kafka_brokers = '{address}', kafka_security_protocol = 'SASL_PLAINTEXT',
+            kafka_sasl_mechanism = 'OAUTHBEARER', kafka_sasl_username = 'app', kafka_sasl_password_secret = 'app',
+            kafka_oauth_token_url = '{issuer.url}', kafka_oauth_scope = 'a b', kafka_oauth_extensions = 'pool=p');
+            CREATE TABLE t (n INT) FROM bus TOPIC 't'"""
+        with rig.Cluster(flags={"gateway": ["--secrets", secrets]}) as cluster:
+            assert refusal(cluster, create.replace("pool=p", "pool=q")) == "28P01"
+            assert refusal(cluster, create.replace("'a b'", "'c'")) == "08001"
+            cluster.run(create)
+            for number in range(150):
+                producer.produce("t", json.dumps({"n": number}))
+                time.sleep(0.1)
+            comes_to(cluster, "SELECT count(*), count(DISTINCT n) FROM t", [[150, 150]])
+            assert len(tokens) >= 5 and "can't read topic" not in "".join(log.read_text() for log in cluster.folder.glob("*.log"))
 
 
 rig.options.bin = sys.argv[1]

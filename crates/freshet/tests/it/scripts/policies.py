@@ -123,6 +123,7 @@ def tokens():
         "without an audience": sign(aud=None),
         "without a role": sign(role=None),
         "of an unknown role": sign(role="nobody"),
+        "of two roles": sign(role=["dispatcher", "boss"]),
         "of an administrator": sign(role="boss"),
     }
     for what, token in refused.items():
