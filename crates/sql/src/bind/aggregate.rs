@@ -129,8 +129,9 @@ impl Binder<'_> {
 
     fn register_formula(&mut self, formula: Formula) -> Result<Expr> {
         for call in formula.calls.iter().filter(|call| call.distinct) {
-            let mut values = call.function.order().iter().map(|key| unranked(&key.expr).map_or(&key.expr, |it| &it[0]));
-            let is_by_arg = values.all(|value| Some(value) == call.arg.as_ref());
+            let has_rank = call.function.order().iter().any(|key| unranked(&key.expr).is_some());
+            refuse(has_rank, "an aggregate with DISTINCT that is ordered by an enum")?;
+            let is_by_arg = call.function.order().iter().all(|key| Some(&key.expr) == call.arg.as_ref());
             Condition::INVALID_COLUMN_REFERENCE
                 .unless(is_by_arg, "an aggregate with DISTINCT can be ordered only by its argument")?;
         }

@@ -94,7 +94,7 @@ impl Binder<'_> {
             }
             // No table is a partition.
             ("pg_partition_ancestors", _) => {
-                return Ok(Some(RowSource::of_items(null(Type::Array(freshet_plan::Element::Int8)))));
+                return Ok(Some(RowSource::of_items(null(Type::Array(freshet_plan::Element::Oid)))));
             }
             ("string_to_table" | "regexp_split_to_table", _) => (name.replace("_table", "_array"), Shape::Item),
             ("generate_subscripts" | "json_object_keys" | "jsonb_object_keys", _) => {

@@ -235,6 +235,9 @@ def dump():
                     statement = error.split("STATEMENT:")[1]
                     assert "_seq" in statement or ("0A000" in error and re.search("UNIQUE|FOREIGN KEY", statement)), error
                 with psycopg.connect(cluster.dsn()) as here, psycopg.connect(f"host=127.0.0.1 port={server.port} user=postgres") as there:
+                    for connection in (here, there):  # Python has no infinite time.
+                        connection.adapters.register_loader("timestamptz", psycopg.types.string.TextLoader)
+                        connection.execute("SET timezone = 'UTC'")
                     for name in ("ops.ports", "ops.loads", '"Pings"', "open_loads", "ops.by_port"):
                         query = f"SELECT * FROM {name} ORDER BY 1"
                         rows, expected = here.execute(query).fetchall(), there.execute(query).fetchall()

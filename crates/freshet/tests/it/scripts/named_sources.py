@@ -147,7 +147,7 @@ ORDERINGS = """
     SELECT DISTINCT state FROM ops.loads ORDER BY state
     SELECT DISTINCT ON (state) state, id FROM ops.loads ORDER BY state, id
     SELECT min(state), max(state), min(state::text), max(state) > 'loaded', mode() WITHIN GROUP (ORDER BY state) FROM ops.loads
-    SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY state), array_agg(DISTINCT state ORDER BY state) FROM ops.loads
+    SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY state), (array_agg(state ORDER BY state))[1] FROM ops.loads
     SELECT id % 6, min(state) FROM ops.loads GROUP BY 1 ORDER BY 2, 1
     SELECT state < 'loaded', 'loaded' <= state, state BETWEEN 'new' AND 'loaded', (state, id) > ('loaded', 2) FROM few ORDER BY id
     SELECT greatest(state, 'loaded'), least(state, 'loaded') < 'delivered', state IN ('new', 'loaded'), state < NULL FROM few ORDER BY id
@@ -180,6 +180,7 @@ def enums():
         server.sql("UPDATE ops.loads SET state = 'lost' WHERE id = 1")
         comes_to(cluster, "SELECT id FROM few WHERE state = 'lost'", [[1]])
         assert refusal(cluster, "SELECT id FROM few ORDER BY state") == refusal(cluster, "SELECT min(state) FROM few") == "22P02"
+        assert refusal(cluster, "SELECT array_agg(DISTINCT state ORDER BY state) FROM few") == "0A000"
         assert refusal(cluster, "TABLE latest") and refusal(cluster, "CREATE TABLE own (e ENUM ('a'))") == "0A000"
 
 

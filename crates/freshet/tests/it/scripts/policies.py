@@ -244,7 +244,7 @@ def attacks():
     assert session.execute("UPDATE moves SET port = 1 WHERE id > 1").rowcount == 1
     assert session.execute("DELETE FROM moves WHERE id = 3 OR secret = 'HIDDEN'").rowcount == 0
 
-    for wrong in ["nothing = 1", "port", "port IN (SELECT id FROM loot)", "now() > '2020-01-01'", "count(*) > 0", "current_setting('TimeZone') = 'UTC'"]:
+    for wrong in ["nothing = 1", "port", "port IN (SELECT max(id) FROM loot)", "EXISTS (TABLE loot)", "now() > '2020-01-01'", "count(*) > 0", "current_setting('TimeZone') = 'UTC'"]:
         assert call("root", "/v1/sql", f"CREATE POLICY wrong ON late USING ({wrong})")[0] == 400, wrong
     assert call("root", "/v1/sql", "CREATE POLICY wrong ON plain USING (true)")[0] == 400
     # A policy that fails on a row hides it, and tells nothing.
