@@ -7,7 +7,7 @@ use std::pin::Pin;
 
 use freshet_plan::PostgresDatabase;
 use openssl::ssl::SslVerifyMode;
-use openssl::x509::verify::{X509CheckFlags, X509VerifyFlags};
+use openssl::x509::verify::X509VerifyFlags;
 use openssl::x509::{X509, X509VerifyResult};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -46,10 +46,8 @@ pub(super) async fn secure(mut socket: TcpStream, database: &PostgresDatabase) -
     let mut builder = tokio::task::spawn_blocking(|| freshet_kafka::trusting(authorities)).await??;
     builder.set_verify(if verifies { SslVerifyMode::PEER } else { SslVerifyMode::NONE });
     builder.verify_param_mut().set_flags(X509VerifyFlags::PARTIAL_CHAIN)?;
-    let mut ssl =
+    let ssl =
         builder.build().configure()?.verify_hostname(checks_name).into_ssl(database.host.trim_end_matches('.'))?;
-    // This lets the subject's name count if there are no alternative names.
-    ssl.param_mut().set_hostflags(X509CheckFlags::NO_PARTIAL_WILDCARDS);
     let mut stream = SslStream::new(ssl, socket)?;
     match (Pin::new(&mut stream).connect().await, stream.ssl().verify_result()) {
         (Ok(()), _) => Ok(Box::new(stream)),

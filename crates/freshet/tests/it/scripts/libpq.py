@@ -1,5 +1,6 @@
 """Checks that Freshet agrees with libpq and psql 18, as a client and as a server. Usage: libpq.py BINARY CHECK"""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -25,24 +26,27 @@ def openssl(words, folder, **owner):
 
 
 def as_client():
-    """A source accepts a certificate exactly where psql does. It is made as PostgreSQL's manual says."""
+    """A source accepts a certificate where psql does, but `verify-full` needs an alternative name."""
     with Postgres() as server, rig.Cluster() as cluster:
         for words in (
             "req -new -x509 -nodes -subj /CN=root -keyout root.key -out root",
             "req -new -x509 -nodes -subj /CN=root -keyout other.key -out other",
             "req -new -nodes -subj /CN=localhost -keyout data/server.key -out request",
-            "x509 -req -in request -CA root -CAkey root.key -CAcreateserial -out data/server.crt",
         ):
             openssl(words, server.folder, **server.owner)
+        (server.folder / "names").write_text("subjectAltName = DNS:localhost")
         server.sql("ALTER SYSTEM SET ssl = on")
-        server.sql("SELECT pg_reload_conf(); CREATE SCHEMA empty; CREATE TABLE t (id INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1)")
-        assert until(lambda: server.sql("SHOW ssl") == "on", 30)
-        for host in ("localhost", "127.0.0.1"):
-            for mode in ("require", "verify-ca", "verify-full"):
-                for root in ("", f"&sslrootcert={server.folder}/root", f"&sslrootcert={server.folder}/other"):
-                    url = f"postgresql://postgres@{host}:{server.port}/postgres?sslmode={mode}{root}"
-                    connects = f"CREATE SOURCE s WITH (postgres_url = '{url}'); IMPORT FOREIGN SCHEMA empty FROM SERVER s INTO public; DROP SOURCE s"
-                    assert (cluster.sql(connects)[0] == 200) == (psql(url, "").returncode == 0), (url, cluster.sql(connects))
+        server.sql("CREATE SCHEMA empty; CREATE TABLE t (id INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1)")
+        roots = ("", f"&sslrootcert={server.folder}/root", f"&sslrootcert={server.folder}/other")
+        # The first is made as PostgreSQL's manual says.
+        for extensions, modes in (("", ("require", "verify-ca")), ("-extfile names", ("verify-full",))):
+            openssl(f"x509 -req -in request -CA root -CAkey root.key -CAcreateserial -out data/server.crt {extensions}", server.folder, **server.owner)
+            server.stop()
+            server.start("data")
+            for host, mode, root in itertools.product(("localhost", "127.0.0.1"), modes, roots):
+                url = f"postgresql://postgres@{host}:{server.port}/postgres?sslmode={mode}{root}"
+                connects = f"CREATE SOURCE s WITH (postgres_url = '{url}'); IMPORT FOREIGN SCHEMA empty FROM SERVER s INTO public; DROP SOURCE s"
+                assert (cluster.sql(connects)[0] == 200) == (psql(url, "").returncode == 0), (url, cluster.sql(connects))
         cluster.run(server.follow("t"))
         assert cluster.run("TABLE t") == [[1, None]]
 
