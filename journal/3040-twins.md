@@ -46,9 +46,16 @@ A step from idle to 30,000 a second ended the twins about 2 s after results had 
 
 Ties in a top-N and in `row_number`, and a view that goes in and out of error, gave equal changes on two and three members.
 
+## Hundreds of workers on five cores
+
+A hundred workers ran as three twinned teams with the default settings, and all 27 views were right after a kill and a freeze. The p99 was 5.6 s, for lack of CPU.
+Three hundred started, made twins of 150 and created their views, but then gave each other up in all three runs that we let end. Their profile is flat: ticks, heartbeats and lookups of the leader, with cold caches.
+We made resting seats tick slowly and spins back off, since both grow as a machine gets crowded. That was not enough, and we did not measure its gain by itself.
+
 ## Wrong guesses
 
 - Six teams on 24 workers leave some twins one worker. That worker had no peer to be slower than, so it is now compared with a member of the other twin.
+- A leader panicked in about one simulated run in a hundred. One entry closed a twin and sent a status, which looked for a stand-in among all crews.
 - With the real patience, most of the simulator's runs had twins for only a few seconds. Two thirds of its seeds now force them.
 
 ## Open questions

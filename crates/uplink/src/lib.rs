@@ -405,11 +405,20 @@ impl Uplink {
 
     /// Asks one member. `None` if its generation ends first.
     pub async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
-        let replicas: Vec<Replica> = self.teams.iter().flat_map(|team| self.replicas_of(team)).collect();
-        let patience = if replicas.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
         // Only the replica that is in this generation takes the question.
-        let asked =
-            replicas.into_iter().map(|it| self.inquire(it, question.clone(), Audience::Member(generation, rank)));
+        let ask = |replica: Replica| {
+            let answers = self.inquire(replica.clone(), question.clone(), Audience::Member(generation, rank));
+            let is_closed = move |cluster: &Cluster| replica.twin == Twin::B && cluster.computed_by(&replica).is_none();
+            Box::pin(async move {
+                tokio::select! {
+                    biased;
+                    answers = answers => answers.map_err(drop),
+                    () = self.until(|cluster| is_closed(cluster).then_some(())) => Err(()),
+                }
+            })
+        };
+        let asked: Vec<_> = self.teams.iter().flat_map(|team| self.replicas_of(team)).map(ask).collect();
+        let patience = if self.teams.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
         timeout(patience, select_ok(asked)).await.ok()?.ok()?.0.answers.pop()
     }
 

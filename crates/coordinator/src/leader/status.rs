@@ -112,7 +112,7 @@ impl Leader {
         self.crews.values().filter(|crew| self.ledger.is_open(&crew.id))
     }
 
-    fn store_refusal(&self, crew: &Crew) -> Option<String> {
+    pub(super) fn store_refusal(&self, crew: &Crew) -> Option<String> {
         crew.steering.store_refusal(&self.ledger.replica(&crew.id))
     }
 

@@ -190,6 +190,8 @@ impl Leader {
             let patience = if self.has_started(crew) { STRAGGLING_MAX } else { STARTING_MAX };
             outlook.has_straggler |= crew.straggling_since.is_some_and(|since| now - since > patience);
             outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
+            let is_refused = |crew: &Crew| self.store_refusal(crew).is_some();
+            outlook.is_store_full |= is_refused(crew) && self.twin_of(crew).is_none_or(is_refused);
             let is_full = crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
             outlook.memory = outlook.memory.max(is_full.into());
             let sum = |bytes: fn(&Known) -> u64| self.members_of(crew).map(|known| bytes(known) as f64).sum::<f64>();

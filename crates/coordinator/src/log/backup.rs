@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
+use freshet_protocol::team::Twin;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Kind, ObjectKey, PublicEpoch, RESTORE_LEAP_MIN, Timestamp};
 use freshet_store::{ClusterId, Found, Identity, OpenError, Store, StoreError};
@@ -262,10 +263,12 @@ async fn visit_live_objects(
     let (mut fewest_missed, mut futile_rounds) = (usize::MAX, 0);
     loop {
         let survey = async {
-            let ledger = match from.imported {
+            let mut ledger = match from.imported {
                 Some(imported) => imported.ledger.clone(),
                 None => log.load().await?,
             };
+            // A twin B has nothing that twin A lacks, and would double the size of the copy.
+            ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);
             tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
             let live = collector.live(&ledger).await;
             Ok::<_, StoreError>((ledger, live))
@@ -357,7 +360,6 @@ impl Ledger {
             build.since = renumber_unpaged(build.since);
             build.cursor.0 = renumber_unpaged(build.cursor.0);
         }
-        self.replicas.0.retain(|replica, _| replica.twin == freshet_protocol::team::Twin::A);
         for replica in self.replicas.0.values_mut() {
             let epoch = renumber(replica.checkpoint.epoch);
             replica.partial = None;

@@ -44,6 +44,8 @@ pub struct Outlook {
     /// Some twin has long been behind the other.
     pub has_straggler: bool,
     pub has_stopped_table: bool,
+    /// The store refuses the checkpoints of all replicas of some team, as it does when it is full.
+    pub is_store_full: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -132,6 +134,7 @@ impl Twinning {
             (self.from_workers.is_none(), "twins are turned off"),
             (is_small || !pool.has_two_sides, "the pool has too few workers"),
             (pool.has_stopped_table, "a table is stopped"),
+            (pool.is_store_full, "the store refuses checkpoints"),
             (lacks_memory, "the workers lack the memory to hold the state twice"),
             (is_busy, "the load needs over half of the workers"),
             (pool.has_straggler, "a twin could not keep up"),
@@ -163,6 +166,7 @@ mod tests {
         assert_eq!(change(None, calm()), None);
         assert_eq!(change(Some(20), Outlook { workers: 19, ..calm() }), None);
         assert_eq!(change(Some(20), Outlook { busy: 0.7, ..calm() }), None);
+        assert_eq!(change(Some(20), Outlook { is_store_full: true, ..calm() }), None);
         assert_eq!(change(Some(20), Outlook { memory: 0.4, ..calm() }), None);
     }
 
