@@ -22,7 +22,9 @@ All figures are single runs of `engine_cost`, without link-time optimization, on
 ## The design
 
 - A worker's share of an epoch says how many rows each table has in all shares. So all senders agree on how many workers a kernel needs, without a message.
-- Those workers have adjacent ranks from a start that differs for each kernel. The start moves on every 256 epochs, so stored facts spread over all workers in the end.
+- Those workers own the vnodes from a start that differs for each kernel. The start changes every 256 epochs, so stored facts spread over all workers in the end.
+  The first version took adjacent ranks, and would have given a whole pool to a slow worker that had been relieved of its vnodes.
+- Rows that are costly for some view are not pooled, and a wide row counts once for each KiB.
 - Appended facts could be anywhere already, so no state depends on this.
 
 On 75 members with epochs of 150,000 events, pools of 1,024 rows took 18% off the kernel's stage. But the pools of different kernels overlapped, and its busiest member went from 60 ms to 77. The pools were therefore halved, to 512 rows.

@@ -144,13 +144,19 @@ impl<'a> Outbox<'a> {
 
     /// If the epoch has too few rows to give each worker `rows_each`, a vnode of each of the workers that are to get them all.
     ///
-    /// All senders find the same workers. Those differ from node to node, and hand over to others every `epochs` epochs.
+    /// All senders find the same workers. Those differ from node to node, and hand over to others every `epochs` epochs. A worker
+    /// is chosen as often as its share of the vnodes says, so one that has been relieved of most of them seldom is.
     pub fn few_workers(&self, rows_each: u64, epochs: u64) -> Option<Vec<Vnode>> {
-        let Neighbours { vnodes, epoch, rows, .. } = self.neighbours;
-        let wanted = Some(rows?.div_ceil(rows_each).next_power_of_two()).filter(|it| 2 * it <= vnodes.len() as u64)?;
-        let own = key_hash(&self.placed_as.seed.to_le_bytes()) >> 1;
-        let first = own + (epoch.0 + own % epochs) / epochs;
-        (first..first + wanted).map(|rank| vnodes[rank as usize % vnodes.len()]).collect()
+        let Neighbours { epoch, rows, .. } = self.neighbours;
+        let wanted = rows?.div_ceil(rows_each).next_power_of_two() as usize;
+        (2 * wanted <= self.workers()).then(|| {
+            let own = key_hash(&self.placed_as.seed.to_le_bytes());
+            let first = vnode_of_hash(key_hash(&(own ^ ((epoch.0 + own % epochs) / epochs)).to_le_bytes())).index();
+            let mut is_chosen = vec![false; self.workers()];
+            let has_new_owner = |vnode: &usize| !std::mem::replace(&mut is_chosen[self.owners[*vnode].index()], true);
+            let vnodes = (first..self.owners.len()).chain(0..first).filter(has_new_owner);
+            vnodes.take(wanted).map(|vnode| Vnode(vnode as u16)).collect()
+        })
     }
 
     /// Where to send records that should stay on this thread. It is the same throughout a generation, and is some other
@@ -197,7 +203,7 @@ impl<'a> Outbox<'a> {
             varint::put_prefix(bytes, vnode.0.to_le_bytes(), size_of::<Vnode>());
             varint::put(bytes, len as u64);
             for part in parts {
-                bytes.extend_from_slice(part);
+                freshet_state::append(bytes, part);
             }
             self.sent += 3 + len;
         }
@@ -308,6 +314,20 @@ mod tests {
             outbox.among(neighbours).pooling_vnode(workers_of(rank), 7)
         };
         (0..64).map(choose).collect()
+    }
+
+    #[test]
+    fn few_workers_take_turns_and_spare_one_that_has_been_relieved() {
+        let owners = Vec::from_iter(Vnode::all().map(|Vnode(vnode)| Rank(if vnode == 0 { 7 } else { vnode % 7 })));
+        let (mut payloads, mut errors, mut turns) = (Payloads::new(8, 0), NoErrors, [0; 8]);
+        for epoch in (0..700).map(Epoch) {
+            let outbox = Outbox::new(NodeId(1), &owners, None, &mut payloads, &mut errors);
+            let few = outbox.among(Neighbours { epoch, rows: Some(20), ..Neighbours::default() }).few_workers(10, 1);
+            let ranks = BTreeSet::from_iter(few.unwrap().iter().map(|vnode| owners[vnode.index()]));
+            assert_eq!(ranks.len(), 2);
+            ranks.iter().for_each(|rank| turns[rank.index()] += 1);
+        }
+        assert!(turns[..7].iter().all(|turns| (150..250).contains(turns)) && turns[7] < 5, "{turns:?}");
     }
 
     #[test]

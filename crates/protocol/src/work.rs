@@ -112,7 +112,8 @@ pub struct Work {
     /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
     pub watermarks: Vec<(TableId, Timestamp)>,
     pub inputs: Vec<Input>,
-    /// In one worker's share: the [`Work::rows_by_table`] of all shares together. The log has none.
+    /// In one worker's share: the [`Work::rows_by_table`] of all shares together, by which few rows are pooled on few workers.
+    /// It is empty in the log, and if the rows are costly.
     pub table_rows: Vec<(TableId, u64)>,
     /// The [forks](crate::fork) that skip it.
     pub skipped_by: crate::fork::Skippers,
@@ -154,10 +155,13 @@ impl Work {
         self.build.as_ref().and_then(|step| step.restores.as_deref()).unwrap_or_default()
     }
 
-    /// How many rows [all inputs](Work::all_inputs) have for each table.
+    /// How many rows [all inputs](Work::all_inputs) have for each table. A very wide row counts as several.
     pub fn rows_by_table(&self) -> Vec<(TableId, u64)> {
+        const ROW_BYTES_MAX: u32 = 1024;
         let mut rows = std::collections::BTreeMap::new();
-        self.all_inputs().for_each(|input| *rows.entry(input.table).or_default() += u64::from(input.slice.rows));
+        for Input { table, slice, .. } in self.all_inputs() {
+            *rows.entry(*table).or_default() += u64::from(slice.rows.max(slice.bytes / ROW_BYTES_MAX));
+        }
         rows.into_iter().collect()
     }
 

@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use freshet_protocol::Vnode;
 use freshet_rows::{Batch, Codec};
 use freshet_scalar::Error;
-use freshet_state::Key;
+use freshet_state::{Key, append};
 
 use super::bags::result_field;
 use super::exact::Exact;
@@ -46,8 +46,8 @@ impl Unfinished {
     #[inline]
     pub fn push(&mut self, vnode: Vnode, key: &[u8], shown: &[u8], count: i64) {
         self.rows.push(Row { key: self.bytes.len(), state: self.bytes.len() + key.len(), count, vnode });
-        self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(shown);
+        append(&mut self.bytes, key);
+        append(&mut self.bytes, shown);
     }
 
     pub fn clear(&mut self) {

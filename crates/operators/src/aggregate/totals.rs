@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
-use freshet_state::{Key, Map, Tables, Update, compare};
+use freshet_state::{Key, Map, Tables, Update, append, compare};
 
 use super::bags::{Bags, PAGES, RANK_PAGES, VALUES};
 use super::group::{Schema, Stored, Written, take_bytes};
@@ -115,8 +115,9 @@ impl Operator for Totals {
                         before.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, -1));
                         after.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, 1));
                     }
-                    varint::put_bytes(state, &new.hidden);
-                    state.extend_from_slice(&new.shown);
+                    varint::put(state, new.hidden.len() as u64);
+                    append(state, &new.hidden);
+                    append(state, &new.shown);
                     if has_rows { Update::Put } else { Update::Remove }
                 });
             }
