@@ -27,10 +27,10 @@ Two kinds of view needed more than that.
 | | before | after |
 | --- | --- | --- |
 | state of sessions, duplicates and closed windows, after 1M events | 127 MiB | 66 MiB |
-| the same after 4M events | 453 MiB | 33 MiB |
-| their ratio, with a target of 1.1 | 3.56 | 0.51 |
+| the same after 4M events | 453 MiB | 66 MiB |
+| their ratio, with a target of 1.1 | 3.56 | 1.00 |
 
-These are single runs, and each figure is one sample of a state that rises and falls with the sweep. `crates/dataflow/tests/it/forgetting.sql` lists each kind of view with the bound that it must be reported to have.
+These are single runs, and each figure is one sample of a state that rises and falls with the sweep: an earlier run ended at 33 MiB. `crates/dataflow/tests/it/forgetting.sql` lists each kind of view with the bound that it must be reported to have.
 One test checks that its state is flat or grows only by its result, and another that its answers hold through faults and backfills.
 
 Tidewater and the BI mix are no slower, and have the same digests. `engine_cost` gave 0.94M and 1.17M events a CPU-second against 0.92M and 1.03M, and 76,000 and 72,000 against 59,000 and 53,000. The gain on the BI mix is from other changes in the same build.

@@ -29,6 +29,7 @@ The epoch's time is in the log, so a replay does the same. `EMIT ON WINDOW CLOSE
 
 ## Panes
 A window that ends at `now()` can't keep panes and stay exact, since each row leaves at its own time. So only a window whose bounds move in steps, such as `date_trunc('minute', now())`, is aggregated by those steps first.
+Nothing below the panes may fail. At first a filter could, and its error then stayed after the row had left the window.
 
 ## Checks
 The fuzzer's command `event-time` compares all of these with their definitions in PostgreSQL. It found nothing in 319 seeds, with 6,456 queries and 902 restored views. A first template for panes gave false findings, because it read `localtimestamp`, which the oracle does not set.

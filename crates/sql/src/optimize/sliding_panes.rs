@@ -27,6 +27,7 @@ fn by_panes(catalog: &Catalog, plan: &Plan) -> Option<Plan> {
         || !join.keys.is_empty()
         || clock.inputs[0].op != Op::Now
         || aggregate.exprs().any(can_fail)
+        || !is_infallible_scan(rows)
     {
         return None;
     }
@@ -61,6 +62,15 @@ fn by_panes(catalog: &Catalog, plan: &Plan) -> Option<Plan> {
     let window = Plan { op, types: panes.types.clone(), inputs: vec![panes, clock.clone()] };
     let groups = aggregate.group.iter().enumerate().map(|(at, expr)| Expr::column(at, expr.ty));
     Some(project(aggregated(window, Aggregate { group: upper_group, calls: above }), groups.chain(results).collect()))
+}
+
+fn is_infallible_scan(plan: &Plan) -> bool {
+    let is_infallible = match &plan.op {
+        Op::Filter(condition) => !can_fail(condition),
+        Op::Project(exprs) => !exprs.iter().any(can_fail),
+        op => matches!(op, Op::Table(_) | Op::View(_) | Op::Union),
+    };
+    is_infallible && plan.inputs.iter().all(is_infallible_scan)
 }
 
 /// The start of a time's pane, which compares with every value of the bound as the time itself does.
