@@ -364,6 +364,7 @@ impl Steering {
                 || !moving.target.is_possible(now, &self.roster)
                 || moving.last_epoch.is_none() && must_yield(&moving.target)
                 || moving.lacks_replacement(ledger.members, wanted)
+                || moving.has_unwanted_joiner(&self.roster, ledger.members, wanted)
         };
         if self.moving.take_if(is_off).is_some() {
             self.keep_preloads_of_joiners(now, ledger);

@@ -78,6 +78,16 @@ impl Move {
             && wanted().len() > workers.len()
     }
 
+    /// Whether a joiner has asked to leave, or has turned out to be slow, while it loaded. A second move would undo this one.
+    pub fn has_unwanted_joiner(&self, roster: &Roster, members: &Members, wanted: impl Fn() -> Vec<Identity>) -> bool {
+        let is_doubtful = |worker: &&Identity| {
+            roster.process(worker).is_some_and(|known| known.progress.draining || known.speed.is_slow())
+        };
+        let mut doubtful = self.target.workers().iter().filter(is_doubtful);
+        self.last_epoch.is_none()
+            && doubtful.any(|worker| !members.workers.contains(worker) && !wanted().contains(worker))
+    }
+
     /// A failure has ended the generation, and left these `survivors`. All step back anyway, so joiners that have loaded their
     /// vnodes come in at once, and the leavers that they replace go. Otherwise crashes in quick succession would keep them all waiting.
     pub fn complete_with(&self, now: Instant, roster: &Roster, members: &Members, survivors: &mut Vec<Identity>) {
