@@ -365,7 +365,8 @@ impl Engine for Dataflow {
         let outcomes = self.each(|index, lane| {
             lane.load(&Vec::from_iter(loads.iter().filter(|load| is_for_lane(load, index, lanes))), threads)
         });
-        outcomes.into_iter().collect()
+        self.awaited_cpu_time += outcomes.into_iter().sum::<Result<Duration, Halt>>()? / lanes as u32;
+        Ok(())
     }
 
     fn spill_most(&mut self, parts: Option<u64>) {

@@ -25,9 +25,9 @@ use crate::holdings::{Holdings, Lack};
 /// of unpacked sections.
 const GROUP_BYTES_MAX: u64 = 128 * 1024 * 1024;
 /// Nor is a group more than one part in so many of the memory budget,
-const GROUP_SHARE: u64 = 16;
+const GROUP_SHARE: u64 = 8;
 /// unless it is this small. Each one costs the store's latency.
-const GROUP_BYTES_MIN: u64 = 16 * 1024 * 1024;
+const GROUP_BYTES_MIN: u64 = 24 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
 const GROUPS_MAX: u64 = 2;
 
@@ -59,6 +59,8 @@ pub struct Loader {
     read: VecDeque<Read>,
     /// About the size of the sections that are being read, or wait for the engine.
     pending_bytes: u64,
+    /// The sorted runs of the vnodes that are new here, until the disk cache has been told of them.
+    pub new_runs: Vec<Extent>,
     /// The preloaded vnodes that are to stay, until the others have been dismissed.
     staying: Option<BTreeSet<Vnode>>,
 }
@@ -105,6 +107,7 @@ impl Loader {
             reading,
             read,
             pending_bytes: 0,
+            new_runs: Vec::new(),
             staying: None,
         }
     }
@@ -123,6 +126,13 @@ impl Loader {
             let chains = ready!(chains.poll_unpin(cx))?;
             self.unread =
                 chains.into_iter().map(|(vnode, chain)| holdings.lack(vnode, chain, self.checkpoint)).collect();
+            self.new_runs = self
+                .unread
+                .iter()
+                .filter(|lack| lack.have.is_none())
+                .flat_map(|lack| &lack.chain.runs)
+                .copied()
+                .collect();
             self.chains = None;
             return Poll::Ready(Ok(()));
         }

@@ -149,10 +149,13 @@ impl Worker {
             member.merging.as_ref().map_or(member.committed[0].whole_epoch().next(), |merging| merging.since)
         });
         let told = Some((self.holdings.version, writing_since, running.is_some()));
-        // While vnodes are being loaded, the holdings change with every job.
-        if told != orders.told && self.loader.is_none() {
-            orders.told = told;
-            let (own, mirrored) = (self.holdings.runs().collect(), orders.mirrored.clone());
+        // While vnodes are being loaded, the holdings change with every job. So the cache hears of their runs once, and
+        // downloads them meanwhile.
+        let new_runs = self.loader.as_mut().map(|loader| std::mem::take(&mut loader.new_runs));
+        if new_runs.as_ref().map_or(told != orders.told, |runs| !runs.is_empty()) {
+            orders.told = told.filter(|_| new_runs.is_none());
+            let (own, mirrored) =
+                (self.holdings.runs().chain(new_runs.unwrap_or_default()).collect(), orders.mirrored.clone());
             orders.version = cache.want(Wanted { own, mirrored, writing_since, is_complete: running.is_some() });
         }
     }
