@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_protocol::{Epoch, Vnode};
 use tokio::time::Instant;
 
-use super::Save;
+use super::{Save, distinct_links};
 
 /// What a chain may hold beyond its vnode, for each byte of that. More makes loads slower, and less makes more rewrites.
 /// Within these limits it is as much as lets each successor load [`SUCCESSOR_BYTES`] of a lost worker's chains.
@@ -18,6 +18,8 @@ const WASTE_MAX: RangeInclusive<f64> = 1.25..=3.0;
 const SUCCESSOR_BYTES: f64 = 48e6;
 /// And this much more in any case.
 const SLACK_BYTES: f64 = 8.0 * 1024.0;
+/// But only this much once the chains are smaller than their links, which they keep in the store for next to nothing.
+const SPARSE_SLACK_BYTES: f64 = 128.0;
 /// A chain that began this long ago is rewritten however lean it is, since it keeps whole objects alive.
 const CHAIN_AGE_MAX: Duration = Duration::from_secs(3000);
 /// But it lasts for at least this many epochs.
@@ -44,16 +46,24 @@ impl RecentSaves {
     }
 }
 
+/// Whether the links hold mostly sections that no chain needs any more, as after a `DROP`.
+fn has_sparse_links(save: &Save) -> bool {
+    let link_bytes: u64 = distinct_links(&save.chains).iter().map(|link| u64::from(link.len)).sum();
+    link_bytes > save.chains.values().fold(BYTES_MIN, |sum, chain| sum.saturating_add(chain.bytes))
+}
+
 /// The most overdue first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
     let (mut overdue, mut overdue_bytes, mut is_urgent) = (Vec::new(), 0u64, false);
     let state_bytes: u64 = save.chains.keys().map(|vnode| size(*vnode)).sum();
     let affordable = SUCCESSOR_BYTES * save.other_members.min(save.chains.len()) as f64 / state_bytes.max(1) as f64;
     let waste_max = (affordable - 1.0).clamp(*WASTE_MAX.start(), *WASTE_MAX.end());
+    let are_links_sparse = save.changed_bytes < BYTES_MIN && has_sparse_links(save);
+    let slack_bytes = if are_links_sparse { SPARSE_SLACK_BYTES } else { SLACK_BYTES };
     for (&vnode, chain) in
         save.chains.iter().filter(|(vnode, chain)| !chain.links.is_empty() && !save.is_leaving(**vnode))
     {
-        let waste = (chain.bytes as f64 - size(vnode) as f64) / (waste_max * size(vnode) as f64 + SLACK_BYTES);
+        let waste = (chain.bytes as f64 - size(vnode) as f64) / (waste_max * size(vnode) as f64 + slack_bytes);
         let length = chain.links.len() as f64 / links_max as f64;
         let age = (save.upto.epoch.0 - chain.since.0) as f64 / save.chain_epochs_max.max(CHAIN_EPOCHS_MIN) as f64;
         // Limits differ between vnodes, or all would come due in the same checkpoint.
@@ -71,7 +81,7 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
         (save.changed_bytes as f64 * BYTES_PER_CHANGED_BYTE as f64 * (1.0 + waste_max)).min(SUCCESSOR_BYTES / 2.0)
             as u64,
     );
-    if overdue_bytes < company_bytes && !is_urgent {
+    if overdue_bytes < company_bytes && !is_urgent && !are_links_sparse {
         return Vec::new();
     }
     overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
@@ -139,6 +149,14 @@ mod tests {
     fn rewriting_follows_the_changes_and_not_the_state() {
         assert_eq!(rewritten(4096, MIB, MIB, 100 * MIB), 0);
         assert_eq!([0, 10 * MIB, 100 * MIB].map(|changed| rewritten(4096, 3 * MIB, MIB, changed)), [2, 20, 200]);
+    }
+
+    #[test]
+    fn small_chains_are_rewritten_if_they_keep_a_large_link_alive() {
+        let mut save = save_of(10, 2000, 0);
+        assert_eq!(due(&save, 64, |_| 0).len(), 0);
+        save.chains.values_mut().for_each(|chain| chain.links[0].len = 3 << 20);
+        assert_eq!(due(&save, 64, |_| 0).len(), 10);
     }
 
     #[test]
