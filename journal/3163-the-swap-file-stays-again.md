@@ -3,7 +3,7 @@
 Journal 2800 kept the swap file because a batch of very wide rows was beyond any step. Forks have since brought a frugal mode, which takes 64 rows at a time. So commit `7c1cbd08`, on the branch `no-swap`, deletes the swap again.
 A stage that passes its room is forked off at once, a frugal fork's lanes go one after another, and only there may work pass the budget.
 
-**Five of the 53 tests of runaways failed, so it was not merged.** Three saw a worker pass `--memory` by over 200 MiB. Two waited in vain for a view with 4 GB of wide rows to be stopped. We sampled the resident size in two of the first kind:
+**Five of the 53 tests of runaways failed, so it was not merged.** Three of those were then failing with the swap file too, after a change to joins. In the other two a worker passed `--memory` by over 200 MiB, so we sampled its resident size:
 
 | | The limit | Before the fork | In the fork |
 | --- | --- | --- | --- |
