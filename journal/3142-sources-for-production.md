@@ -27,5 +27,6 @@ The speed was not measured. Confluent's built-in imports, such as `confluent/met
 
 ## Why `CREATE TABLE` sometimes returned before its copy
 
-The case `pg_problem_on_one_gateway` often met 55000. The statement stops waiting at a table's first problem. Two gateways race to `CREATE PUBLICATION`, and the loser's duplicate-key error was such a problem.
-It is now ignored. The case could not run in 1 of 6 runs before, and in 0 of 6 after. That is too few to prove the cause, which was found by reading.
+The case `pg_problem_on_one_gateway` often met 55000, so its `CREATE TABLE` had returned without a copy. The statement stops waiting at a table's first problem, even one that passes.
+Two gateways race to `CREATE PUBLICATION`, and by the code the loser's error is such a problem. It is now ignored. The case could not run in 1 of 6 runs before, and in 0 of 6 after.
+**That does not prove the cause.** Fifty more creations on the earlier build showed neither the early return nor that error.
