@@ -347,7 +347,7 @@ async fn a_replacement_may_be_tried_again_while_the_pool_of_its_view_is_down() {
     let url = it.client.gateways()[0].join("/v1/sql").unwrap();
     let status =
         async |sql: &str| reqwest::Client::new().post(url.clone()).body(sql.to_owned()).send().await.unwrap().status();
-    let replace = format!("CREATE OR REPLACE MATERIALIZED VIEW v AS {QUERY}");
+    let replace = format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT *, 1 AS extra FROM ({QUERY}) q");
     assert_eq!(status(&replace).await, 503);
     assert_eq!(status("CREATE MATERIALIZED VIEW w WITH (pool = 'adhoc') AS SELECT 1").await, 400);
 
