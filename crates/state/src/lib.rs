@@ -2,6 +2,7 @@
 //!
 //! A node has a few [`Tables`], each a [`Map`], an [`Index`] or a [`Bag`], cut into one shard for every vnode that has
 //! any of its keys. Every change is also written to the table's journal, under its epoch and with enough to invert it.
+//! A bag's shards are logs, which serve as their own journal.
 //! From the journals [`State`] steps back to a checkpoint, describes what changed between two epochs, and reads a table
 //! as it was. So an operator that keeps nothing else needs no thought for faults or moves.
 //!

@@ -42,7 +42,7 @@ impl Place {
         if side == LEFT && self != Place::RightSpread && shape.is_left_unordered() {
             Kept::Unordered(tables.bag(slot))
         } else if self == Place::Home && !shape.always_needs_order(side) {
-            // Checkpoints of format 2 hold these rows as an index.
+            // Format 2 held these rows in an index, and a table's kind is a part of its name.
             Kept::Unordered(tables.index(slot).into())
         } else {
             Kept::Ordered(tables.index(slot))
