@@ -28,7 +28,7 @@ then copied. It was written again to the journal, and a checkpoint hashed it to 
 | logs | TPC-H | 12.0 to 6.7 | 547 to 434 |
 | 512 vnodes in place of 4,096 | TPC-H | 6.6 to 6.4 | 443 to 379 |
 | | with four members and epochs of 5,000 | 14.6 to 12.3 | 433 to 374 |
-| buckets of sixteen slots, not linear probing; no entropy for short keys | videos, the joins alone | 5.6 to 4.9 | the same |
+| buckets of sixteen slots, not the linear probing of 744bfa6d; no entropy for short keys | videos, the joins alone | 5.6 to 4.9 | the same |
 | a key that one edit reads stays unordered | videos with the dimensions last, the joins alone | 3.9 to 3.1 | 295 to 260 |
 | an order for a value that can fail, against a bound for each key | Courier's `slower_than_city`, not side by side | 1.03 to 0.16 | 3.4 to 4.1 |
 
@@ -38,7 +38,18 @@ With 512 vnodes, the busiest of four members had 1.53 times the mean work in a s
 These are the workers' CPU-seconds and the bytes of state for an event, from `freshet bench` with two workers, in turn on the same cores. They include [3101](3101-dimensions-first.md) and everything else since that release.
 The release was built with link-time optimization, and the new build was not. Each workload's first run at full speed had DuckDB's answers. The target was a third of the CPU time and half of the state, or 40% for TPC-DS.
 
-TABLE
+| workload | CPU before | CPU after | state before | state after |
+| --- | --- | --- | --- | --- |
+| TPC-H without keys | 18.4, 21.2, 19.8 | 7.1, 7.6, 6.5 | 322 to 367 | 173 to 177 |
+| at 100,000 events a second | 15.9 | 8.6 | 357 | 181 |
+| videos, on a new seed | 10.5, 13.8, 12.3 | 5.1, 6.3, 6.0 | 223 to 258 | 147 |
+| at 100,000 events a second | 11.1 | 7.9 | 213 | 150 |
+| Courier's 60 hand-written views | 22.5 | 19.4 | 320 | 229 |
+| TPC-DS at scale 0.1 | 12.3 | 12.0 | 1,182 | 737 |
+| with keyed facts | 17.4 | **35.0** | 1,240 | **1,531** |
+
+**Only TPC-H at full speed comes near the target.** With keyed facts, the kernel and its dimensions take 14.6 of 20.6 seconds in `engine_cost`, as much as before this change, and the joins take 2.4.
+Nexmark's q3, q4, q7, q8, q9 and q20 ran once each over 2M events, before and after this change. None took more of the workers' time, and q9 took 6.3 seconds where it had taken 10.9.
 
 ## What went wrong
 - Growing each log by copying, up to 16 KiB, took 6% of the time. Only the first KiB grows that way now.

@@ -17,11 +17,15 @@ const EPOCH_ROWS: usize = 2500;
 fn a_fault_while_a_key_is_being_spread_changes_no_answer() {
     for seed in 0..6 {
         let (mut local, mut rng) = (Local::maybe_spilling(3, seed), SmallRng::seed_from_u64(seed));
-        local.define(
+        // Among several joins, each has a placement of its own.
+        let others = "CREATE TABLE idle (k INT);
+            CREATE MATERIALIZED VIEW others AS SELECT k FROM idle a JOIN idle b USING (k) JOIN idle c USING (k) JOIN idle d USING (k)";
+        local.define(&format!(
             "CREATE TABLE facts (k INT, v INT); CREATE TABLE items (k INT PRIMARY KEY, g INT);
              CREATE MATERIALIZED VIEW sums AS
-             SELECT coalesce(g, -1) AS g, sum(v * coalesce(g, 1)) FROM facts LEFT JOIN items USING (k) GROUP BY 1",
-        );
+             SELECT coalesce(g, -1) AS g, sum(v * coalesce(g, 1)) FROM facts LEFT JOIN items USING (k) GROUP BY 1; {}",
+            if seed % 3 == 0 { "" } else { others },
+        ));
         local.settle();
         let (mut sums, mut items) = (BTreeMap::<i64, i64>::new(), BTreeMap::new());
         for epoch in 0..60 {
