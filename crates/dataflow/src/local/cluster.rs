@@ -436,7 +436,6 @@ impl Cluster {
         self.open.clear();
         self.merged.clear();
         let (count, at) = (members.len(), self.checkpoint.epoch.0 as usize);
-        let next = log.epochs.get(self.begun.0 as usize + 1).unwrap_or(&log.epochs[at]);
         let mut missing = Vec::new();
         for ((mut engine, kept), me) in members.into_iter().zip((0..).map(Rank)) {
             let mine: BTreeSet<_> = owned(&self.owners, me).collect();
@@ -452,7 +451,7 @@ impl Cluster {
                 stopped,
                 stopped_tables: Vec::new(),
                 is_frugal: self.is_frugal,
-                built: next.built,
+                built: if self.checkpoint.is_end() { log.epochs[at].ready() } else { log.epochs[at].built },
             };
             engine.restart(layout, &keep);
             let kept = BTreeSet::from_iter(keep);

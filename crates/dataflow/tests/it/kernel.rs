@@ -188,3 +188,25 @@ fn expired_facts_keep_only_the_columns_that_views_read() {
     assert_eq!(local.select("counted").unwrap(), [[7, 8000]]);
     assert_eq!(local.select("summed").unwrap(), [[7, 8000]]);
 }
+
+#[test]
+fn a_crash_just_after_a_cancelled_replan_loads_the_older_plans_state() {
+    for seed in 0..12 {
+        let mut local = with_strategy(Local::new(2, seed), Strategy::AlwaysKernel);
+        local.define(&format!("{TABLES}; CREATE MATERIALIZED VIEW v AS {}", QUERIES[0]));
+        local.insert("orders", &Vec::from_iter((0..50).map(|id| [id, 0, 1])));
+        local.insert("pings", &Vec::from_iter((0..50).map(|id| [id, 0, 0, 2])));
+        local.settle();
+        local.alter(|catalog| Ok::<_, ()>((catalog.begin_replan(Strategy::NeverKernel),))).unwrap();
+        let version = local.catalog().version;
+        local.seal();
+        local.checkpoint();
+        if local.is_building() {
+            local.alter(|catalog| Ok::<_, ()>(catalog.cancel_replan(version))).unwrap();
+        }
+        local.insert("orders", &Vec::from_iter((0..50).map(|id| [id, 0, 3])));
+        local.settle();
+        local.crash(3);
+        assert_eq!(local.select("v").unwrap(), [[3, 50, 100]], "seed {seed}");
+    }
+}
