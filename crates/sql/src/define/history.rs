@@ -41,7 +41,10 @@ impl Definer<'_> {
             let plan = |view: &View| view.materialized.as_ref().map(|it| over_originals(self.catalog, &it.plan));
             let mut affected = self.all_readers([Relation::View(old)]).into_iter().chain([old]);
             let is_imported = |id| self.catalog.tables.values().any(|it| it.alterations.finite_for.contains_key(&id));
-            plan(&self.catalog.views[&self.catalog.original(old)]) == plan(new)
+            // One of several pools may have stopped the view, or disagree with the others. Replacing it mends that.
+            let has_one_pool = self.catalog.views[&old].materialized.as_ref().is_none_or(|it| it.pools.len() <= 1);
+            has_one_pool
+                && plan(&self.catalog.views[&self.catalog.original(old)]) == plan(new)
                 && !affected.any(|id| self.is_stopped(id) || is_imported(self.catalog.origin(id)))
         };
         if !has_history(&old) && !spares_readers() && !is_up_to_date() {
