@@ -23,15 +23,28 @@ All are single runs by the clock, on four cores of a machine that was busy with 
 
 The last is late because the time that went into swapping was hardly charged to the view.
 
+The next table has the worst lag of the sound views of a whole workload on four workers, while one view turns poisonous. The target was 2 s.
+
+| The view | Tidewater before | With forks | Courier before | With forks |
+| --- | --- | --- | --- | --- |
+| Spins | 2.6 s | 1.6 s | 3.4 s | 1.1 and 1.4 s |
+| Fills memory | 1.4 s | 1.5 s | 1.5 s | 1.2 s |
+| Is created as a cross join | 3.9 s | 1.7 s | 3.7 s | 2.2 and 2.9 s |
+
+Courier's cross join misses the target. Finding it took 0.9 s, and the parent then needed 1.7 s to step back and catch up, on cores that were all busy. Lifting the stops that stand for the forked views takes a second step back, which cost another 0.6 s.
+
 ## What went wrong
 
 - The simulator found that a fork of a fork must inherit the epochs that its parent has skipped ([3061](3061-several-epochs-as-one.md)). Otherwise the two disagree about a view at the epoch of the handover.
 - At first a catalog could not adopt a fork during a backfill, which is just when a new cross join is found. Now the fork gets a copy of the backfill.
 - A spinning fork never gets to load vnodes ahead of a move, so it held up the drain of a worker. Nothing waits for that now.
+- We guessed that a new fork, by loading its state, keeps its parent from catching up. Making it wait for up to 2 s gained nothing: Courier's cross join gave 2.6 s twice. We took that out again.
 - We guessed that thread time alone would do as the measure. With four workers on four busy cores, half a second of it took 1.2 to 2.5 s by the clock. A join that explodes now needs only half of the allowance once the whole has passed on the clock.
 
 ## Limits and open questions
 
+- Could a parent lift those stops without stepping back?
+- In the simulator's seed 1000002020 with `--forks`, the backfills of two merges, in steps of 8 rows, did not catch up in time. No row was wrong, and we have not looked further.
 - A fork shares its workers' processes, so a view that kills a process still does so three times. A process for each fork would end that, and the allocator's accounting with it.
 - A fork that is made during a backfill, or just after DDL, loads all of its parent's state before it drops most of it.
 - A view that is created in the second before a fork, and shares the costly view's operators, can be left without them. It is then stopped, and needs `RESUME`.

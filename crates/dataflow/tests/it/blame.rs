@@ -188,7 +188,7 @@ fn is_costly_at(per_row: Duration, from: &str, stored: i64, send: impl Fn(&mut L
     let mut local = Local::supervised(1, 0, LIMIT, per_row / 2);
     local.define(&format!(
         "CREATE TABLE t (n INT, k INT) WITH (retention = '1 hour'); CREATE TABLE salts (k INT PRIMARY KEY, salt INT);
-         CREATE MATERIALIZED VIEW v AS {HASHES} FROM {from}"
+         CREATE MATERIALIZED VIEW v AS {HASHES} FROM {from}; CREATE MATERIALIZED VIEW other AS TABLE salts"
     ));
     local.settle();
     local.insert("t", &rows(stored));
