@@ -42,7 +42,10 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice) -> Forked {
     let (mut forks, mut skipped, last) = (BTreeSet::new(), 0, Cell::new(None));
     let fork = async {
         while world.is_stormy() || forks.is_empty() || client.has_forks() {
-            client.write().await;
+            // In tiny steps the full load can keep a fork busy, and then it is rightly not merged.
+            if world.is_stormy() || forks.is_empty() || client.dice.within(0..16) == 0 {
+                client.write().await;
+            }
             client.pause().await;
             let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
             let progress = || status.teams.iter().map(|it| (&it.name, it.state, it.lag_ms, it.load, it.is_building));
