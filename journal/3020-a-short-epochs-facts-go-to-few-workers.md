@@ -28,7 +28,8 @@ All figures are single runs of `engine_cost`, without link-time optimization, on
 - Appended facts could be anywhere already, so no state depends on this.
 
 On 75 members with epochs of 150,000 events, pools of 1,024 rows took 18% off the kernel's stage. But the pools of different kernels overlapped, and its busiest member went from 60 ms to 77. The pools were therefore halved, to 512 rows.
-That cost nothing that could be measured on 16 members. The run on 75 was too noisy to show whether it helped.
+That gave back about a quarter of the gain on 16 members. The run on 75 was too noisy to show whether it helped.
+In the end, two builds that shared one core took 178 and 128 µs an event on 16 members. The second also had that day's changes to joins, checkpoints and the kernel.
 
 ## Placement
 

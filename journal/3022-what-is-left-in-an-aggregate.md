@@ -46,6 +46,8 @@ With new seeds for events and views, over 4M events on four members, ed9770cb an
 
 **Against the control, aggregates became about an eighth cheaper and a seventh smaller. The aim was a half.**
 
+In pairs of runs that shared a core, the BI mix went from 11.4 µs an event to 8.8, and Tidewater from 0.88 to 0.72. Most of that came from checkpoints and joins. The BI mix is far from its target of a third.
+
 ## The roofline
 
 A record costs its owner 0.33 µs, where two overlapped cache misses would take 0.02. A row's pass through a view costs about 70 ns with its terms and its share of a record, and the prototype's took 35 with its owner's work.
