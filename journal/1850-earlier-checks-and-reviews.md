@@ -410,7 +410,7 @@ A reviewer who had written none of it tried the following with real processes, b
 | [An epoch in parts](1507-a-live-query-takes-a-large-epoch-in-parts.md) | Eleven live queries, each over a table, a keyed view and a view with duplicates, were compared with one-off queries after epochs of several megabytes. Those wrote keys twice, rewrote or deleted all rows, added a column, or met a worker's crash. | All 448 results were right on a gateway of 2 GiB. On one of 256 MiB, 282 were right, some queries were ended as too costly, and then all stood still for over two minutes. |
 | That standstill | Eight queries selected 3 MB each from four views that one epoch changed by 56 MB each. | Seven stood still. With [the fix](1430-live-queries-wait-for-memory.md), which came from another review, all got a delta. The longer run was not repeated with it. |
 | [A blocked log](1509-a-blocked-log-and-a-limit-on-files.md) and [a leave without the store](1510-a-leave-without-the-store.md) | Every node logged to a full pipe. Two of three workers left while the store was away, and a third just as it came back. | The two were gone after 16 s, every node exited with 0, and no acknowledged row was lost. |
-| The stall of 136 s in `retention` | The scenario was run again with its seed, and the workers' CPU time was measured. | The stop took 31 s, and 21 s of one thread's CPU time. That is what [a trial](../docs/explanation/stops.md#a-view-over-a-retention-is-stopped-only-on-proof) allows for one edit of about 18,000 stored rows. The run that stalled also had a crash and shared cores, which would explain it, but its logs are gone. Even on free cores, such a stop takes about 20 s. |
+| The stall of 136 s in `retention` | The scenario was run again with its seed, and the workers' CPU time was measured. | The stop took 31 s, and 21 s of one thread's CPU time. That is what [a trial](../docs/explanation/stops.md) allows for one edit of about 18,000 stored rows. The run that stalled also had a crash and shared cores, which would explain it, but its logs are gone. Even on free cores, such a stop takes about 20 s. |
 
 Journal pages 1405, 1407, 1408, 1508 and 1511 were only read. Since 1406, three runaways in one epoch take 5 s of CPU time to find, where they took 4 s.
 
