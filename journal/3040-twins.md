@@ -44,12 +44,15 @@ A step from idle to 30,000 a second ended the twins about 2 s after results had 
 | the same: all of side B, and then all of side A, frozen for 12 s during a `CREATE` | 0.15 s and 0.56 s |
 | the simulator's drills with a fault of a worker | 0.3 s |
 
+Five exploding joins beside the load of that scenario delayed the other views by 2.5 s, in one run. Both twins meet such a view at once.
+The scenarios `sinks`, `transactions` and `policies` passed once each with forced twins. So did about 2,100 new seeds of the simulator, of which about 80 split teams or forked views.
+
 Ties in a top-N and in `row_number`, and a view that goes in and out of error, gave equal changes on two and three members.
 
 ## Hundreds of workers on five cores
 
 A hundred workers ran as three twinned teams with the default settings, and all 27 views were right after a kill and a freeze. The p99 was 5.6 s, for lack of CPU.
-Three hundred started, made twins of 150 and created their views, but then gave each other up in all three runs that we let end. Their profile is flat: ticks, heartbeats and lookups of the leader, with cold caches.
+Three hundred started and made twins of 150, but lost members and fell behind in all four runs that we let end, even with slower epochs and a longer failure timeout. Their profile is flat: ticks, heartbeats and lookups of the leader, with cold caches.
 We made resting seats tick slowly and spins back off, since both grow as a machine gets crowded. That was not enough, and we did not measure its gain by itself.
 
 ## Wrong guesses
@@ -61,5 +64,6 @@ We made resting seats tick slowly and spins back off, since both grow as a machi
 ## Open questions
 
 - Nothing was measured at 160,000 events a second or on several machines. Twins exist at 2M a second on 300 workers only if an event costs one side under about 50 µs, with the load even.
+- `1000002020 --forks` ran out of time in two merges that did not catch up with the client, with no wrong row.
 - A split, a fork and a poisonous view all replay from A's checkpoint, which is now older.
 - Lookups and the first pages of snapshots cost twice as much. Asking the second twin only after a delay would save that.
