@@ -14,7 +14,9 @@ Every figure here is from one run on four cores, in a build without link-time op
 **Netting was only half of the loss. The other half is zstd**, which `engine_cost` does not run.
 
 - A table whose netting removes less than an eighth of its bytes is now copied for the next 15 checkpoints. A sample of the vnodes would need no memory of earlier checkpoints, but a kernel's tables are on a few vnodes only. The bytes written went from 30 to 31 an event. The workers' CPU time went from 36.6 s to 35.8 s, which is within the noise.
-- A worker's checkpoint with over 8 MiB of changes now takes zstd's level 1. On a sample of Courier that writes 6% more, and level −1 writes 15% more. The second column is from before this change, whose gain was not measured.
+- A worker's checkpoint with over 8 MiB of changes now takes zstd's level 1. On a sample of Courier that writes 6% more, and level −1 writes 15% more. The second column is from before this change. After it, zstd had 6.3% of the samples.
+
+On a new seed, the build before all this took 1.49 µs an event, and the one after it 0.95. That one has other changes to the operators and the allocator too, and the machine's load differed.
 
 ## Workers that spill
 

@@ -52,6 +52,18 @@ Four workers of 64 MiB took Courier at 2,000 events a second, with a bucket 20 m
 After the restart the first epoch was done 7.3 s after the new generation began to be awaited. Of that, 3 s went into reading chains, and 1.5 s into gateways' snapshots.
 The frozen worker came back, was found slow while it loaded, was given its vnodes all the same, and lost them again. A move is now called off when that happens, and waiting for the decoding threads no longer counts as slowness. Those two changes and the earlier download came after this run.
 
+## Other faults on Courier
+
+| Worst freshness | `ee39a249`, on an earlier day | Now | Limit |
+| --- | ---: | ---: | ---: |
+| half of the workers silent, with state on disk | 4.6 s | 5.6 s | 5 s |
+| one link between workers cut in one direction | 1.8 s | 2.1 s | 2 s |
+| a frozen worker, or leader, returns | 1.5 s | 1.7 s | 2 s |
+| a worker loses the store | 3.2 s | 1.3 s | 2 s |
+| a restart with empty disks and a small state | 3.2 s | 3.4 s | 10 s |
+
+**The first two now miss their limits.** We can't tell how much of that is the machine's load. The longer chains of workers that spill are a suspect for the first.
+
 ## Open questions
 
 - Repeat all of this on idle cores, and with gigabytes on each worker.

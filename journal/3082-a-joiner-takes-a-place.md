@@ -15,7 +15,7 @@ When a worker was replaced every 3 s, leavers piled up while joiners waited ([28
 - Joiners load as soon as the survivors of a crash have, and only the handover waits for the catching up.
 - A crash takes in the joiners that have loaded, each at the place that it loaded, and lets the leavers go that they replace.
 
-## It did not mend the case
+## The case is better, and still stands on Courier
 
 Six workers of 32 MiB took Courier at 2,000 events a second, with the bucket, its proxy and the checker on the same four cores. Those were 98% to 100% busy, partly with other work. Every answer was right.
 
@@ -24,8 +24,9 @@ Six workers of 32 MiB took Courier at 2,000 events a second, with the bucket, it
 | before | 5.5 s | 22 s |
 | places, and joiners taken in at a crash | 5.7 s | 46 s |
 | the same with the cheaper surveys of [3080](3080-what-a-checkpoint-costs.md), beside other tests | 3.2 s | 45 s |
+| as described above, with other changes to the operators and the allocator | 1.2 s | 6.0 s |
 
-In the second run the members fell to two. **We had made two mistakes.** A joiner that was taken in at a crash got the crashed worker's place, and so had loaded the wrong vnodes. And any leaver was let go for it, also one that it did not replace. Both are mended, and all three runs are from before that.
+In the second run the members fell to two. **We had made two mistakes.** A joiner that was taken in at a crash got the crashed worker's place, and so had loaded the wrong vnodes. And any leaver was let go for it, also one that it did not replace. Both were mended before the last run, in whose last 25 generations there were never fewer than four members. On Tidewater that build kept the limit of 2 s, with 1.8 s.
 
 ## A slow worker beside one without the store
 
