@@ -75,6 +75,13 @@ impl Messages {
         })
     }
 
+    pub fn forget(&mut self, shard: Vnode, block: u64, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        self.add(shard, out, |bytes| {
+            bytes.push(tag::FORGET);
+            varint::put(bytes, block);
+        })
+    }
+
     pub fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let len = self.lengths.len();
         if len == 0 {

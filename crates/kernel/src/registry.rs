@@ -4,7 +4,7 @@
 //! When they change, each vnode is *adapted* before it gets any other record. That takes as many steps as it needs.
 
 use freshet_operators::{Emit, OverBudget, Record};
-use freshet_protocol::Vnode;
+use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::varint;
 use freshet_state::{Key, Map};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub struct PlanChange {
     pub is_new: Vec<bool>,
     /// The numbers of the paths that the plan no longer has.
     pub retired: Vec<u64>,
+    /// Whether its readers cover fewer epochs than those of the last plan.
+    pub covers_less: bool,
 }
 
 /// Makes these the current paths, and returns their numbers. Those depend only on the series of plans.
@@ -35,7 +37,17 @@ pub fn register(mut registry: Map, paths: &[PathId]) -> (Vec<u64>, PlanChange) {
     registry.put(key, &postcard::to_stdvec(&current).expect("it is plain data"));
     let is_new = paths.iter().map(|path| number_of(path).is_none()).collect();
     let retired = known.iter().filter(|(id, _)| !paths.contains(id)).map(|(_, number)| *number).collect();
-    (numbers, PlanChange { is_new, retired })
+    (numbers, PlanChange { is_new, retired, covers_less: false })
+}
+
+/// Notes the first epoch that the plan's readers cover, and returns whether that of the last plan was another.
+pub fn register_first_epoch(mut registry: Map, first: Epoch) -> bool {
+    let (key, bytes) = (Key::new(Vnode::SHARED, &[0]), first.0.to_le_bytes());
+    let is_other = registry.get(key).unwrap_or(&[0; 8]) != bytes;
+    if is_other {
+        registry.put(key, &bytes);
+    }
+    is_other
 }
 
 impl PlanChange {
@@ -81,7 +93,8 @@ pub fn adapt<'r, 'b>(
     }
     let (left, others) = records.split_at_mut(left);
     let encode = |(change, vnodes)| (postcard::to_extend(&change, vec![ADAPT]).expect("it is plain data"), vnodes);
-    let due = due.filter(|(change, _)| change.is_new.contains(&true) || !change.retired.is_empty());
+    let due =
+        due.filter(|(change, _)| change.covers_less || change.is_new.contains(&true) || !change.retired.is_empty());
     let (bytes, vnodes): (Vec<u8>, Vec<Vnode>) = due.map(encode).unwrap_or_default();
     let mut changes = vnodes.into_iter().map(|vnode| Record { vnode, bytes: &bytes }).chain(left.iter().copied());
     while let Some(Record { vnode, bytes }) = changes.next() {

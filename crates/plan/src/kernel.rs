@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_protocol::{CatalogVersion, TableId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Expr, Type};
@@ -46,6 +46,9 @@ pub struct Retained {
     /// Once a fact has expired from the table, it keeps only these columns, and those that the kernel's readers use. Each is whole
     /// in the rows that a view of its version covers. They may change while the store lives.
     pub kept_since: BTreeMap<usize, CatalogVersion>,
+    /// Set if each fact begins with the epoch of its arrival, and no [`Expiry`] forgets it. No reader covers the facts before
+    /// this epoch, so they are forgotten. It may rise while the store lives.
+    pub first_epoch: Option<Epoch>,
 }
 
 /// Says which facts will never concern a reader again, so that append-only ones can be forgotten.

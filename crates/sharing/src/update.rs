@@ -136,13 +136,13 @@ pub(crate) fn update_team(
 
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
-    coverage::keep_columns(&mut circuit, build.as_mut().map(|(_, scaffolding, _)| scaffolding), new);
+    if let Some((_, scaffolding, _)) = &mut build {
+        prune(scaffolding, |id, task| is_live(task) || circuit.contains_key(&id));
+    }
+    coverage::keep_what_is_read(&mut circuit, build.as_mut().map(|(_, scaffolding, _)| scaffolding), new);
     place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
     place_joins(&circuit, old.graph.next, &mut change.placed_as);
-    let build = build.map(|(version, mut scaffolding, seeds)| {
-        prune(&mut scaffolding, |id, task| is_live(task) || circuit.contains_key(&id));
-        Build { version, graph: change.graph(&scaffolding), seeds }
-    });
+    let build = build.map(|(version, scaffolding, seeds)| Build { version, graph: change.graph(&scaffolding), seeds });
     (new.graph, new.build) = (change.graph(&circuit), build);
     if narrows {
         new.begin_replan(old.strategy);

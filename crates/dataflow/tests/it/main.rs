@@ -2,6 +2,7 @@ mod blame;
 mod cells;
 mod changes;
 mod courier;
+mod coverage;
 mod distinct;
 mod errors;
 mod event_time;

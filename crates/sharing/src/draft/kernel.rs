@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use freshet_plan::kernel::{Dimension, Expiry, Facts, Lookup, Retained};
 use freshet_plan::{Expr, Fingerprint, Task, Type};
+use freshet_protocol::Epoch;
 
 use super::{Drafter, Tap, UNNAMED, position};
 use crate::circuit::{Part, Via};
@@ -44,21 +45,21 @@ impl Drafter<'_> {
     pub(super) fn facts(&mut self, source: Fingerprint, window: Option<Fingerprint>) -> Tap {
         let (sources, shape) = (self.sources, &self.shapes.kernels[&source].0[&window]);
         let retention = sources.retentions.get(&source);
-        let (input, columns, contents): (_, Vec<_>, _) =
-            if retention.is_some_and(|it| !sources.context.completed_tables.contains(&it.table)) {
-                let table = self.tap_of(Place::Source(source));
-                let (rows, columns) = (table.edge(Via::Whole), [&[(UNNAMED, Type::Int8)], &table.columns[..]].concat());
-                let (stamp, types) =
-                    (fingerprint(&(Task::Stamp, source, rows.from)), columns.iter().map(|it| it.1).collect());
-                (self.add(stamp, Task::Stamp, vec![rows], types), columns, stamp)
-            } else {
-                let columns = &shape.facts.columns;
-                (
-                    self.select(&shape.facts, &bare(columns)),
-                    columns.clone().into_iter().collect(),
-                    fingerprint(&shape.facts),
-                )
-            };
+        let is_complete = retention.is_some_and(|it| !sources.context.completed_tables.contains(&it.table));
+        let (input, columns, contents): (_, Vec<_>, _) = if is_complete {
+            let table = self.tap_of(Place::Source(source));
+            let (rows, columns) = (table.edge(Via::Whole), [&[(UNNAMED, Type::Int8)], &table.columns[..]].concat());
+            let (stamp, types) =
+                (fingerprint(&(Task::Stamp, source, rows.from)), columns.iter().map(|it| it.1).collect());
+            (self.add(stamp, Task::Stamp, vec![rows], types), columns, stamp)
+        } else {
+            let columns = &shape.facts.columns;
+            (
+                self.select(&shape.facts, &bare(columns)),
+                columns.clone().into_iter().collect(),
+                fingerprint(&shape.facts),
+            )
+        };
         let place = |name| position(&columns, name);
         let task = Task::Facts(Facts {
             identity: sources
@@ -69,6 +70,7 @@ impl Drafter<'_> {
                 table,
                 as_of: Some(as_of),
                 kept_since: (0..columns.len()).map(|column| (column, as_of)).collect(),
+                first_epoch: (is_complete && shape.expiry.is_none()).then_some(Epoch(0)),
             }),
         });
         let (node, types) = (fingerprint(&(contents, &task)), columns.iter().map(|column| column.1).collect());

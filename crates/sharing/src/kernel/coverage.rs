@@ -5,14 +5,15 @@
 //! it covers. Once that is known, [`merge`] has it read the older store, with a filter on the epoch. Both stores give it the
 //! same rows, so its other operators keep their state.
 //!
-//! No later view covers a row that has expired. So such a row keeps only the columns that [`keep_columns`] lists.
+//! No later view covers a row that has expired. So [`keep_what_is_read`] has such a row lose the columns that no view reads,
+//! and go with the last view that covers it.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::kernel::{Expiry, Facts, Retained};
-use freshet_plan::{Catalog, Comparison, Coverage, Expr, Function, NodeId, Op, Task, Type, Value};
-use freshet_protocol::{CatalogVersion, TableId};
+use freshet_plan::{Catalog, Comparison, Coverage, Expr, ExprKind, Function, NodeId, Op, Task, Type, Value};
+use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use freshet_scalar::can_run_away;
 
 use super::wiring::lookup_and_position;
@@ -28,6 +29,7 @@ pub struct Store<'a> {
     /// As in [`Retained`].
     as_of: CatalogVersion,
     kept_since: &'a BTreeMap<usize, CatalogVersion>,
+    first_epoch: Option<Epoch>,
     is_complete: bool,
     /// The position that each of its columns has in a complete store.
     positions: Vec<usize>,
@@ -37,8 +39,11 @@ pub struct Store<'a> {
 impl<'a> Store<'a> {
     pub fn of(circuit: &'a Circuit, id: NodeId) -> Option<Self> {
         let part = circuit.get(&id)?;
-        let Task::Facts(Facts { retained: Some(Retained { as_of: Some(as_of), kept_since, .. }), expiry, .. }) =
-            &part.task
+        let Task::Facts(Facts {
+            retained: Some(Retained { as_of: Some(as_of), kept_since, first_epoch, .. }),
+            expiry,
+            ..
+        }) = &part.task
         else {
             return None;
         };
@@ -52,13 +57,26 @@ impl<'a> Store<'a> {
             }
             _ => (usize::from(!is_complete)..).take(part.outputs[0].len()).collect(),
         };
-        Some(Self { id, table, as_of: *as_of, kept_since, is_complete, positions, expiry: expiry.as_ref() })
+        Some(Self {
+            id,
+            table,
+            as_of: *as_of,
+            kept_since,
+            first_epoch: *first_epoch,
+            is_complete,
+            positions,
+            expiry: expiry.as_ref(),
+        })
+    }
+
+    fn readers<'c>(&self, circuit: &'c Circuit) -> impl Iterator<Item = &'c Edge<NodeId>> {
+        circuit.values().flat_map(|part| &part.inputs).filter(|edge| edge.from == self.id)
     }
 
     /// The columns that its readers use, by their positions in a complete store.
     fn read(&self, circuit: &Circuit) -> BTreeSet<usize> {
         let mut read = BTreeSet::new();
-        for edge in circuit.values().flat_map(|part| &part.inputs).filter(|edge| edge.from == self.id) {
+        for edge in self.readers(circuit) {
             let mut note = |column, _| read.extend(self.positions.get(column));
             over_facts(edge).for_each(|expr| expr.for_each_column(&mut note));
         }
@@ -80,10 +98,15 @@ impl<'a> Store<'a> {
                     && bounds.iter().all(|it| own.bounds.contains(it))
             })
         };
+        // Readers that have moved to the other store need a column only in the rows in which that has kept it.
+        let needed_since =
+            |position| other.kept_since.get(position).filter(|_| other.is_complete).max(Some(&other.as_of));
         self.is_complete
             && self.as_of <= other.as_of
             && other.positions.iter().all(|position| *position < self.positions.len())
-            && read.iter().all(|position| self.kept_since.get(position).is_some_and(|since| *since <= other.as_of))
+            && read.iter().all(|position| {
+                self.kept_since.get(position).is_some_and(|since| Some(since) <= needed_since(position))
+            })
             && self.expiry.is_none_or(expires_later)
     }
 }
@@ -112,6 +135,22 @@ impl Move {
     }
 }
 
+/// The filter by which a reader of a complete store leaves out the facts before an epoch.
+fn arrived_since(first: Epoch) -> Expr {
+    let sides = vec![Expr::column(EPOCH, Type::Int8), Expr::literal(Value::Int(first.0 as i64), Type::Int8)];
+    Expr::call(Function::Compare(Comparison::GtEq), sides, Type::Bool)
+}
+
+/// The first epoch that a reader of a complete store covers, going by its [`arrived_since`].
+fn first_covered(edge: &Edge<NodeId>) -> Epoch {
+    let bound = |conjunct: &Expr| {
+        let ExprKind::Call(_, sides) = &conjunct.kind else { return None };
+        let ExprKind::Literal(Value::Int(first)) = sides.last()?.kind else { return None };
+        Some(Epoch(first as u64)).filter(|first| *conjunct == arrived_since(*first))
+    };
+    edge.via.exprs().into_iter().filter_map(bound).max().unwrap_or_default()
+}
+
 /// All expressions in which a kernel's reader may use the facts' columns.
 fn over_facts(edge: &Edge<NodeId>) -> impl Iterator<Item = &Expr> {
     let roots = edge.lookups.iter().map(|(lookup, _)| lookup).filter(|lookup| lookup.parent.is_none());
@@ -132,16 +171,14 @@ fn private_stores(circuit: &Circuit, stores: &BTreeMap<NodeId, Move>) -> BTreeSe
 /// Only the stores that are `running` have state.
 pub fn merge(circuit: &mut Circuit, coverage: &Coverage, running: impl IntoIterator<Item = NodeId>) -> bool {
     let mut stores: Vec<Store> = running.into_iter().filter_map(|id| Store::of(circuit, id)).collect();
-    stores.sort_by_key(|store| (store.as_of, !store.is_complete, store.expiry.is_some(), store.id));
+    stores.sort_by_key(|store| (store.as_of, !store.is_complete, store.expiry.is_some(), store.first_epoch, store.id));
     let move_of = |(at, store): (usize, &Store)| {
         let read = LazyCell::new(|| store.read(circuit));
-        let older = stores[..at].iter().find(|older| older.table == store.table && older.includes(store, &read))?;
-        let mut filter = None;
-        if older.as_of != store.as_of {
-            let first = coverage.first_epochs.get(&(store.as_of, store.table))?;
-            let sides = vec![Expr::column(EPOCH, Type::Int8), Expr::literal(Value::Int(first.0 as i64), Type::Int8)];
-            filter = Some(Expr::call(Function::Compare(Comparison::GtEq), sides, Type::Bool));
-        }
+        let first = coverage.first_epochs.get(&(store.as_of, store.table)).copied();
+        let goes_back = |older: &&Store| older.first_epoch <= first.max(store.first_epoch).or(Some(Epoch(0)));
+        let mut candidates = stores[..at].iter().filter(goes_back);
+        let older = candidates.find(|older| older.table == store.table && older.includes(store, &read))?;
+        let filter = if older.as_of == store.as_of { None } else { Some(arrived_since(first?)) };
         Some((store.id, Move { to: older.id, positions: store.positions.clone(), filter }))
     };
     let mut moves: BTreeMap<NodeId, Move> = stores.iter().enumerate().filter_map(move_of).collect();
@@ -155,24 +192,34 @@ pub fn merge(circuit: &mut Circuit, coverage: &Coverage, running: impl IntoItera
     !moves.is_empty()
 }
 
-/// Has each store keep the columns that any store of its table is read for, since those readers may move to it.
-pub fn keep_columns(circuit: &mut Circuit, scaffolding: Option<&mut Circuit>, catalog: &Catalog) {
+/// Has each store keep the columns that any store of its table is read for, since those readers may move to it, and
+/// the epochs that its own readers cover.
+pub fn keep_what_is_read(circuit: &mut Circuit, scaffolding: Option<&mut Circuit>, catalog: &Catalog) {
     let stores = Vec::from_iter(circuit.keys().filter_map(|id| Store::of(circuit, *id)));
     let mut read = BTreeMap::<TableId, BTreeSet<usize>>::new();
-    stores.iter().for_each(|store| read.entry(store.table).or_insert([EPOCH].into()).extend(store.read(circuit)));
+    // The scaffolding's readers stay if the build is cancelled.
+    let circuits = || [&*circuit].into_iter().chain(scaffolding.as_deref());
+    for store in &stores {
+        read.entry(store.table).or_insert([EPOCH].into()).extend(circuits().flat_map(|it| store.read(it)));
+    }
     let kept_by = |store: &Store| {
         let now =
             if catalog.coverage.whole.contains(&store.table) { CatalogVersion::default() } else { catalog.version };
         let own = (0..store.positions.len()).filter(|column| read[&store.table].contains(&store.positions[*column]));
         BTreeMap::from_iter(own.map(|column| (column, store.kept_since.get(&column).copied().unwrap_or(now))))
     };
-    let kept = Vec::from_iter(stores.iter().map(|store| (store.id, kept_by(store))));
+    let first_epoch = |store: &Store| {
+        let readers = circuits().flat_map(|it| store.readers(it));
+        Some(store.first_epoch?.max(readers.map(first_covered).min().unwrap_or_default()))
+    };
+    let kept = Vec::from_iter(stores.iter().map(|store| (store.id, kept_by(store), first_epoch(store))));
     for circuit in [circuit].into_iter().chain(scaffolding) {
-        for (id, kept) in &kept {
+        for (id, kept, first_epoch) in &kept {
             if let Some(Task::Facts(Facts { retained: Some(retained), .. })) =
                 circuit.get_mut(id).map(|it| &mut it.task)
             {
                 retained.kept_since.clone_from(kept);
+                retained.first_epoch = *first_epoch;
             }
         }
     }

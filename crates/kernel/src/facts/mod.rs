@@ -4,18 +4,21 @@
 //! Those go to a thread by the lookup that has the most keys, so that few shards copy each row of the largest dimension.
 //! A thread then fills one shard after another.
 
+mod uncovered;
+
 use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
 use freshet_plan::{Type, Value};
-use freshet_protocol::{VNODES, Vnode};
+use freshet_protocol::{Epoch, VNODES, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, array_of, key_hash, varint, vnode_of};
 use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Blocks, Rows, StoredRow, decode};
 use freshet_state::{Key, Map, Tables};
+use serde::{Deserialize, Serialize};
 
 use crate::batches::take_batch;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Messages, Request, tag};
-use crate::registry::{PlanChange, adapt, register};
+use crate::registry::{PlanChange, adapt, register, register_first_epoch};
 use crate::shape::Shape;
 use crate::shards::slot;
 use crate::store::Store;
@@ -42,6 +45,8 @@ pub struct Facts {
     /// The columns that tell facts apart, unless they are only appended.
     identity: Option<Vec<usize>>,
     expiry: Option<Expiry>,
+    /// As [`freshet_plan::kernel::Retained::first_epoch`].
+    first_epoch: Option<Epoch>,
     /// For each path, how many distinct keys its batches have had lately.
     spread: Vec<u64>,
     batches: u64,
@@ -60,23 +65,24 @@ struct Expiry {
 }
 
 /// How far a shard has been filled with appended facts.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Fill {
     blocks: u64,
-    /// Of the facts that it still has.
+    /// Of the facts that it has been given, less those that have left their window.
     bytes: u64,
+    /// If its facts have epochs, each block has a fact of this one or a later one.
+    covered_until: u64,
+    /// Whether it has lost [`uncovered`] facts, and has counted its references since.
+    is_trimmed: bool,
 }
 
 impl Fill {
     fn of(fills: &Map, shard: Vnode) -> Self {
-        let read = |mut bytes| Some(Self { blocks: varint::take(&mut bytes)?, bytes: varint::take(&mut bytes)? });
-        fills.get(Key::new(shard, &[])).and_then(read).unwrap_or_default()
+        fills.get(Key::new(shard, &[])).map(|it| postcard::from_bytes(it).expect("it was stored")).unwrap_or_default()
     }
 
     fn store(&self, fills: &mut Map, shard: Vnode) {
-        let mut bytes = Vec::new();
-        [self.blocks, self.bytes].into_iter().for_each(|number| varint::put(&mut bytes, number));
-        fills.put(Key::new(shard, &[]), &bytes);
+        fills.put(Key::new(shard, &[]), &postcard::to_stdvec(self).expect("it is plain data"));
     }
 }
 
@@ -103,6 +109,7 @@ impl Facts {
                 by_watermark: it.newest_of.is_some(),
                 clock_type: it.clock_type(),
             }),
+            first_epoch: plan.retained.as_ref().and_then(|it| it.first_epoch).filter(|_| append_only),
             spread: vec![0; shape.paths.len()],
             batches: 0,
             dealt_runs: 0,
@@ -112,12 +119,12 @@ impl Facts {
         }
     }
 
-    /// Those of facts that are added.
-    fn references(&self) -> References {
-        match (&self.identity, &self.expiry) {
+    /// Those of facts that are added to a shard.
+    fn references(&self, fill: &Fill) -> References {
+        match (&self.identity, self.expiry.is_some() || fill.is_trimmed) {
             (Some(_), _) => References::OfEachFact,
-            (None, Some(_)) => References::OfBlock(1),
-            (None, None) => References::ForGood,
+            (None, true) => References::OfBlock(1),
+            (None, false) => References::ForGood,
         }
     }
 
@@ -215,8 +222,23 @@ impl Facts {
         Ok(())
     }
 
-    /// Requests the rows of new paths for a shard's facts. The kernel has stored those of all earlier epochs, and no others.
+    /// Brings a shard into line with the plan. The kernel has stored the facts of all earlier epochs, and no others.
     fn adapt(&self, tables: Tables, shard: Vnode, change: &PlanChange, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let fill = Fill::of(&tables.map(slot::FILLS), shard);
+        match self.first_epoch.filter(|first| fill.covered_until < first.0) {
+            Some(first) => self.trim(tables, (shard, fill), first, change, out),
+            None => self.request_new_paths(tables, shard, change, self.references(&fill), out),
+        }
+    }
+
+    fn request_new_paths(
+        &self,
+        tables: Tables,
+        shard: Vnode,
+        change: &PlanChange,
+        references: References,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
         let new = self.shape.roots().filter(|path| change.is_new[*path]);
         if new.clone().next().is_none() {
             return Ok(());
@@ -225,7 +247,7 @@ impl Facts {
         for part in store.parts(shard) {
             let (_, rows) = store.part(shard, &part);
             out.has_read(rows.len(), rows.bytes());
-            self.request(tables, new.clone(), (&vec![shard; rows.len()], &rows), self.references(), out)?;
+            self.request(tables, new.clone(), (&vec![shard; rows.len()], &rows), references, out)?;
         }
         Ok(())
     }
@@ -306,12 +328,14 @@ impl Facts {
             })?;
             let block = &Rows::Plain(rows[start..start + len].to_vec());
             start += len;
-            self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(), out)?;
+            self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(&before), out)?;
             if let Some(last) = terms.get(start - 1) {
                 let entry = [*last, before.blocks, weight].map(u64::to_be_bytes);
                 tables.index(slot::EXPIRING).append(Key::new(shard, &[]), entry.as_flattened(), 1);
             }
-            let after = Fill { blocks: before.blocks + 1, bytes: before.bytes + weight };
+            let last = self.first_epoch.map_or(0, |_| self.last_epoch(block));
+            let covered_until = if before.blocks == 0 { last } else { last.min(before.covered_until) };
+            let after = Fill { blocks: before.blocks + 1, bytes: before.bytes + weight, covered_until, ..before };
             after.store(&mut fills, shard);
             self.open = Some(shard).filter(|_| after.bytes / SHARD_BYTES == before.bytes / SHARD_BYTES);
         }
@@ -343,10 +367,7 @@ impl Facts {
                 out.has_read(rows.len(), rows.bytes());
                 let facts = (&vec![shard; rows.len()][..], &rows);
                 self.request(tables, self.shape.roots(), facts, References::OfBlock(-1), out)?;
-                messages.add(shard, out, |bytes| {
-                    bytes.push(tag::FORGET);
-                    varint::put(bytes, block);
-                })?;
+                messages.forget(shard, block, out)?;
                 expiring.discard(key, &entry, 1);
                 let fill = Fill::of(&fills, shard);
                 Fill { bytes: fill.bytes - weight, ..fill }.store(&mut fills, shard);
@@ -374,7 +395,9 @@ impl Operator for Facts {
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut due = None;
         if self.numbers.is_none() {
-            let (numbers, change) = register(context.tables.map(slot::FACTS_REGISTRY), &self.shape.ids());
+            let registry = || context.tables.map(slot::FACTS_REGISTRY);
+            let (numbers, mut change) = register(registry(), &self.shape.ids());
+            change.covers_less = self.first_epoch.is_some_and(|first| register_first_epoch(registry(), first));
             (self.numbers, due) = (Some(numbers), Some((change, context.tables.map(slot::PAGES).vnodes())));
         }
         let records = adapt(due, records, out, |shard, change, out| self.adapt(context.tables, shard, change, out))?;
