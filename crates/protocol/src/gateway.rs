@@ -427,7 +427,15 @@ pub struct Sealed {
 
 impl Sealed {
     /// The team's views of catalog versions up to this one are exact at this epoch; later ones are still being built.
+    ///
+    /// A fork goes on with its parent's build, and the epochs from before its adoption list that only under the parent.
     pub fn ready_in(&self, team: &TeamId) -> CatalogVersion {
+        let own = self.before_own_build(team);
+        team.forked_from().map_or(own, |(parent, _)| own.min(self.ready_in(&parent)))
+    }
+
+    /// The version before the build that is listed under this very team, or else the epoch's.
+    pub fn before_own_build(&self, team: &TeamId) -> CatalogVersion {
         self.building.get(team).map_or(self.catalog.version, |build| CatalogVersion(build.0 - 1))
     }
 

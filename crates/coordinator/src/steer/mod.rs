@@ -492,7 +492,7 @@ impl Steering {
         let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
         // A split and a loan wait for a checkpoint that has the newest views whole.
         let can_wait = !is_awaited
-            && ledger.checkpoint.built >= ledger.sealed().ready_in(&ledger.id.team)
+            && ledger.checkpoint.built >= ledger.sealed().before_own_build(&ledger.id.team)
             && !self.is_rebalancing()
             && now - self.last_save < self.config.checkpoint_interval_max
             && self.replay_cost.is_low(unsaved_epochs, admission.latency(), self.twin.is_some());

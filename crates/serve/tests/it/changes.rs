@@ -252,6 +252,8 @@ async fn a_statement_that_would_lose_history_is_refused() {
 async fn a_replacement_whose_view_is_stopped_changes_nothing() {
     let cluster = Cluster::start(SCHEMA).await;
     let epoch = cluster.sql("INSERT INTO t SELECT 0, 0 FROM generate_series(1, 60000)").await;
+    // A costly view is forked off, and is stopped only once its fork is this far behind.
+    cluster.sql("ALTER POOL default SET (max_lag = '3 seconds')").await;
     let replace = "CREATE TABLE also (k INT);
         CREATE OR REPLACE MATERIALIZED VIEW other AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM t a, t b, t c, t d";
     let (status, reply) = cluster.post(0, "/v1/sql", "text/plain", replace).await;
