@@ -612,7 +612,14 @@ impl Subscription {
         if after >= upto || lacking.is_some() {
             return lacking.map_or(Step::Idle, Step::Lacking);
         }
-        if self.is_skipped(upto) {
+        let has_other_members = match &mut self.subqueries {
+            Some(subqueries) => match Box::pin(subqueries.differ_at(upto)).await {
+                Ok(differ) => differ,
+                Err(wait) => return wait,
+            },
+            None => false,
+        };
+        if has_other_members || self.is_skipped(upto) {
             // The delta has been cut short there.
             self.position = Position::Stranded(after);
             return Step::Again;

@@ -55,6 +55,13 @@ impl Subscription {
 }
 
 impl Subqueries {
+    /// Whether her row filters may be wrong at an epoch where a delta is cut short. The rows may have changed before it,
+    /// and changed back since.
+    pub(super) async fn differ_at(&mut self, epoch: Epoch) -> Result<bool, Step> {
+        let Some(known_at) = self.known_at else { return Ok(true) };
+        self.have_changed(epoch, known_at).await
+    }
+
     /// Whether their rows may differ between two epochs. The error says what to wait for.
     async fn have_changed(&mut self, since: Epoch, upto: Epoch) -> Result<bool, Step> {
         if since == upto {

@@ -1,6 +1,6 @@
 //! Policies with `IN (SELECT ..)`.
 
-use freshet_client::{Message, Replica, Subscription};
+use freshet_client::{Client, Message, Replica, Subscription, Token};
 use serde_json::json;
 
 use crate::cluster::Cluster;
@@ -74,4 +74,31 @@ async fn members_and_rows_are_of_one_epoch() {
     };
     let ask = async { while ann.sql("TABLE board").await.unwrap().rows[0][1] != 40 {} };
     tokio::join!(write, watch, ask);
+}
+
+/// What she has missed is too much for one delta of the small gateway, which would end at an epoch when she was no member.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delta_that_is_cut_short_shows_nothing_of_a_time_without_membership() {
+    let mut cluster = Cluster::start(&SCHEMA.replace("desk INT)", "desk INT, note TEXT)")).await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = freshet_gateway::MEMORY_BYTES_MIN).await;
+    let token = Token { name: "ann".into(), subscribe: vec!["board".into()], ..Token::default() };
+    let secret = cluster.client(0).create_token(&token).await.unwrap();
+    let ann = Client::new(&[cluster.gateways[small].to_string()], Some(secret)).unwrap();
+    let left = news(&mut Subscription::new(ann.clone(), &["board"])).await["epoch"].as_u64();
+
+    cluster.sql("DELETE FROM staff WHERE name = 'ann'").await;
+    for id in 100..116 {
+        cluster.sql(&format!("INSERT INTO loads VALUES ({id}, 1, 'secret')")).await;
+    }
+    let back = cluster.sql("DELETE FROM loads WHERE id >= 100; INSERT INTO staff VALUES ('ann', 1, 1)").await;
+    ann.select("TABLE board", back).await.unwrap();
+    let wide = "SELECT id, repeat(note, 100000) FROM board";
+    let mut screen = Subscription::new(ann, &[""; 0]).query("q", wide).after(left);
+    loop {
+        let message = json!(screen.next().await.unwrap());
+        assert!(!message.to_string().contains("secret") && message["type"] != "end", "at {}", message["epoch"]);
+        if message["epoch"].as_u64() >= Some(back) {
+            break;
+        }
+    }
 }
