@@ -66,7 +66,7 @@ fn the_store_can_be_at_google() {
 }
 
 #[test]
-fn a_source_trusts_the_certificates_that_libpq_does() {
+fn a_source_trusts_no_certificate_that_libpq_does_not() {
     check("libpq.py", "as_client");
 }
 

@@ -39,9 +39,10 @@ pub(super) async fn secure(mut socket: TcpStream, database: &PostgresDatabase) -
         }
         None => None,
     };
-    // As in libpq, any certificate will do without an authority, and only `verify-full` looks at its name.
-    let (checks_name, has_authorities) = (mode == "verify-full", authorities.is_some());
-    let verifies = checks_name || has_authorities;
+    // As in libpq, any certificate will do without an authority. Unlike there, only `verify-ca` skips the name, since a
+    // cloud's authority signs the certificates of all its customers.
+    let verifies = mode == "verify-full" || authorities.is_some();
+    let checks_name = verifies && mode != "verify-ca";
     // Reading the machine's authorities takes tens of milliseconds.
     let mut builder = tokio::task::spawn_blocking(|| freshet_kafka::trusting(authorities)).await??;
     builder.set_verify(if verifies { SslVerifyMode::PEER } else { SslVerifyMode::NONE });

@@ -26,7 +26,7 @@ def openssl(words, folder, **owner):
 
 
 def as_client():
-    """A source accepts a certificate where psql does, but `verify-full` needs an alternative name."""
+    """A source accepts a certificate where psql does, but only `verify-ca` spares a checked one its alternative name."""
     with Postgres() as server, rig.Cluster() as cluster:
         for words in (
             "req -new -x509 -nodes -subj /CN=root -keyout root.key -out root",
@@ -39,14 +39,15 @@ def as_client():
         server.sql("CREATE SCHEMA empty; CREATE TABLE t (id INT PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1)")
         roots = ("", f"&sslrootcert={server.folder}/root", f"&sslrootcert={server.folder}/other")
         # The first is made as PostgreSQL's manual says.
-        for extensions, modes in (("", ("require", "verify-ca")), ("-extfile names", ("verify-full",))):
+        for extensions, modes in (("", ("require", "verify-ca")), ("-extfile names", ("prefer", "require", "verify-full"))):
             openssl(f"x509 -req -in request -CA root -CAkey root.key -CAcreateserial -out data/server.crt {extensions}", server.folder, **server.owner)
             server.stop()
             server.start("data")
             for host, mode, root in itertools.product(("localhost", "127.0.0.1"), modes, roots):
                 url = f"postgresql://postgres@{host}:{server.port}/postgres?sslmode={mode}{root}"
                 connects = f"CREATE SOURCE s WITH (postgres_url = '{url}'); IMPORT FOREIGN SCHEMA empty FROM SERVER s INTO public; DROP SOURCE s"
-                assert (cluster.sql(connects)[0] == 200) == (psql(url, "").returncode == 0), (url, cluster.sql(connects))
+                lacks_name = root and mode != "verify-ca" and not (extensions and host == "localhost")
+                assert (cluster.sql(connects)[0] == 200) == (psql(url.replace("prefer", "require"), "").returncode == 0 and not lacks_name), (url, cluster.sql(connects))
         cluster.run(server.follow("t"))
         assert cluster.run("TABLE t") == [[1, None]]
 
