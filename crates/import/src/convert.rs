@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 
 use freshet_coordinator::{Census, Ledger, ReplicaState};
 use freshet_format2 as old;
-use freshet_plan::{Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
+use freshet_plan::{ALL_SCHEMAS, Catalog, Envelope, Plans, Relation, RowSecurity, TeamPlan, ZoneName};
 use freshet_protocol::fork::Skippers;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::step::Step;
@@ -132,6 +132,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
         catalog.replan = Some(freshet_plan::Replan { version, earlier_strategy: catalog.strategy });
     }
     enable_row_security(&mut catalog);
+    confine_rights(&mut catalog);
     crate::finite_times::require(&mut catalog);
     Ok(catalog)
 }
@@ -144,6 +145,17 @@ fn enable_row_security(catalog: &mut Catalog) {
     let vacated = catalog.vacated_names.iter().filter(|(_, (relation, _))| catalog.policies.contains_key(relation));
     catalog.row_security.extend(vacated.map(|(name, _)| (name.clone(), RowSecurity::Enabled)));
     catalog.note_row_security_of_sources();
+}
+
+/// In format 2, `*.*` covered only the names that begin with a star and a dot. It must not come to cover everything.
+fn confine_rights(catalog: &mut Catalog) {
+    let names = catalog.tables.values().map(|table| &table.name).chain(catalog.views.values().map(|view| &view.name));
+    let covered = Vec::from_iter(names.filter(|name| name.starts_with("*.") && *name != ALL_SCHEMAS));
+    for rights in catalog.tokens.values_mut().flat_map(|it| [&mut it.rights.subscribe, &mut it.rights.ingest]) {
+        if rights.extract_if(.., |right| right == ALL_SCHEMAS).count() > 0 {
+            rights.extend(covered.iter().copied().cloned());
+        }
+    }
 }
 
 /// `newest` is the catalog that is in effect, and `places` has the new place of each block that has been rewritten.
@@ -277,6 +289,15 @@ mod tests {
     #[test]
     fn every_catalog_is_converted() {
         all_convert(catalog);
+    }
+
+    #[test]
+    fn an_old_right_does_not_come_to_cover_all_schemas() {
+        let mut token = samples::<old::catalog::Token>(1).next().unwrap();
+        (token.rights.subscribe, token.rights.ingest) = (vec!["*.*".into(), "board".into()], vec!["*.*".into()]);
+        let new = catalog(&old::catalog::Catalog { tokens: [("ann".into(), token)].into(), ..Default::default() });
+        let rights = &new.unwrap().tokens["ann"].rights;
+        assert_eq!((&rights.subscribe[..], rights.ingest.len()), (&["board".to_owned()][..], 0));
     }
 
     #[test]
