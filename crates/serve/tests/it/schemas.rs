@@ -104,6 +104,24 @@ async fn a_grant_holds_at_once_and_a_revoke_ends_the_subscription() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_revoke_under_either_name_ends_the_subscription_to_a_renamed_view() {
+    let cluster = Cluster::start(PROD).await;
+    let mut screens = Vec::new();
+    for reader in ["ann", "bob"] {
+        let mut screen = Subscription::new(cluster.reader(reader, &["prod.board"]).await, &["prod.board"]);
+        assert_eq!(news(&mut screen).await["type"], "snapshot");
+        screens.push(screen);
+    }
+    cluster.sql("ALTER MATERIALIZED VIEW prod.board RENAME TO wall").await;
+    cluster.sql("REVOKE SELECT ON prod.wall FROM ann; REVOKE SELECT ON prod.board FROM bob").await;
+    cluster.sql("INSERT INTO loads VALUES (8, 'ann', 1), (9, 'bob', 1)").await;
+    for screen in &mut screens {
+        assert_eq!(news(screen).await["type"], "end");
+    }
+    assert_eq!(cluster.refusal("REVOKE SELECT ON prod.board FROM bob").await, "undefined_table");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn screens_follow_a_swap_with_one_delta() {
     for is_one_request in [false, true] {
         let cluster = Cluster::start(PROD).await;

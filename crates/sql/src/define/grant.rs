@@ -15,7 +15,8 @@ impl Definer<'_> {
         let has = |wanted: &str| privileges.iter().any(|it| it == wanted || it == "all");
         let (reads, writes) = (has("select"), WRITES.into_iter().any(has));
         check_privileges(statement)?;
-        let relations = self.relations_to_grant(target)?;
+        let vacant = self.vacant_names_to_revoke(statement);
+        let relations = self.relations_to_grant(target, &vacant)?;
         let tables = Vec::from_iter(relations.iter().copied().filter(|it| matches!(it, Relation::Table(_))));
         let is_keyed = |it: &Relation| matches!(it, Relation::Table(id) if self.catalog.tables[id].key.is_some());
         if *grants && writes && !WRITES.into_iter().all(has) && (!has("insert") || tables.iter().any(is_keyed)) {
@@ -47,7 +48,10 @@ impl Definer<'_> {
                 match (is_meant, grants) {
                     (false, _) => {}
                     (true, true) => self.add_rights(names, relations)?,
-                    (true, false) => self.remove_rights(role, names, relations, target)?,
+                    (true, false) => {
+                        names.retain(|name| !vacant.contains(&name));
+                        self.remove_rights(role, names, relations, target)?;
+                    }
                 }
             }
             self.note_lost_rights(&before.subscribe, &rights.subscribe);
@@ -57,11 +61,22 @@ impl Definer<'_> {
         Ok(has_changed)
     }
 
-    fn relations_to_grant(&self, target: &GrantTarget) -> Result<Vec<Relation>> {
+    /// A right outlasts its relation, and must be revocable before another one takes the name.
+    fn vacant_names_to_revoke<'s>(&self, statement: &'s GrantStatement) -> Vec<&'s String> {
+        let GrantStatement { grants: false, target: GrantTarget::Relations(names), roles, .. } = statement else {
+            return Vec::new();
+        };
+        let tokens = roles.iter().filter_map(|role| self.catalog.tokens.get(role));
+        let rights = Vec::from_iter(tokens.flat_map(|token| token.rights.subscribe.iter().chain(&token.rights.ingest)));
+        names.iter().filter(|name| !self.is_taken(name) && rights.contains(name)).collect()
+    }
+
+    fn relations_to_grant(&self, target: &GrantTarget, vacant: &[&String]) -> Result<Vec<Relation>> {
         let mut relations = Vec::new();
         match target {
             GrantTarget::Relations(names) => {
-                relations = names.iter().map(|name| self.existing(name, RelationKind::Table)).collect::<Result<_>>()?;
+                let taken = names.iter().filter(|name| !vacant.contains(name));
+                relations = taken.map(|name| self.existing(name, RelationKind::Table)).collect::<Result<_>>()?;
             }
             GrantTarget::AllInSchemas(schemas) => {
                 for schema in schemas {
@@ -97,6 +112,12 @@ impl Definer<'_> {
             let is_within = |right: &str| schemas.iter().any(|it| it == self.catalog.split_name(right).0);
             rights.retain(|right| right == freshet_plan::ALL_SCHEMAS || !is_within(right));
         }
+        // The right to a view's former name would let her go on following it.
+        let is_former_name = |right: &String| {
+            let former = self.catalog.former_names.get(right).filter(|_| !self.is_taken(right));
+            former.is_some_and(|former| relations.contains(&Relation::View(former.view)))
+        };
+        rights.retain(|right| !is_former_name(right));
         for (name, _) in relations.iter().map(|relation| self.describe(*relation)) {
             rights.retain(|right| *right != name);
             if let Some(wider) = rights.iter().find(|it| self.catalog.covers(std::slice::from_ref(it), &name)) {
