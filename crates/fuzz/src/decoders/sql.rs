@@ -30,6 +30,10 @@ const STATEMENTS: &[&str] = &[
     "CREATE SOURCE s WITH (kafka_brokers = 'h'); CREATE TABLE u (a INT) FROM s TOPIC 't' INCLUDE KEY AS k, OFFSET AS o \
      WITH (kafka_start = '2030-01-01'); ALTER SOURCE s SET (kafka_brokers = 'i', schema_registry = NULL); DROP SOURCE s CASCADE",
     "IMPORT FOREIGN SCHEMA a LIMIT TO (b) FROM SERVER s INTO public; CREATE TABLE u (*, a INT) FROM s TABLE 'b'",
+    "CREATE TABLE u (a INT PRIMARY KEY, e ENUM ('x', 'y')[]) WITH (postgres_url = 'postgresql://u@h/d', postgres_table = 'u'); \
+     CREATE VIEW w AS SELECT max(e) FROM u; ALTER TABLE u ALTER e TYPE ENUM ('y', 'z', 'x')[]",
+    "ALTER TABLE t0 ADD CONSTRAINT k CHECK (c0 IS NULL) NOT VALID, ALTER c1 SET DEFAULT NULL, DROP CONSTRAINT k",
+    "SHOW CREATE TABLE public.t0",
     "SET search_path = public; BEGIN; SHOW timezone",
 ];
 

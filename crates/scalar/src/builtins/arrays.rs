@@ -33,6 +33,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     partial "enum rank"(label: Text, labels: TextArray) -> Int4 = rank(label, labels)?;
     total "enum label"(rank: Int4, labels: AnyArray) -> Any = item(labels, rank);
+    partial "enum rank"(list: TextArray, labels: TextArray) -> Int4Array = ranks(list, labels)?;
+    total "enum label"(ranks: Int4Array, labels: TextArray) -> TextArray = labelled(ranks, labels);
 
     total "unpadded"(s: Text) -> Text = s.trim_end_matches(' ');
     total "unpadded"(list: TextArray) -> TextArray = unpadded_items(list);
@@ -134,13 +136,25 @@ pub fn as_name(value: Value, ty: Type) -> Value {
 fn rank(label: &str, labels: List) -> Result<i32> {
     let wanted = array::of_values(Element::Text, [Value::Text(label.to_owned())]);
     let unknown = || {
-        format!("invalid input value for enum: \"{label}\" is not among the labels that its column was created with")
+        format!(
+            "invalid input value for enum: \"{label}\" is not among its column's labels, which ALTER COLUMN .. TYPE sets"
+        )
     };
     labels
         .items()
         .position(|item| item == wanted)
         .map(|at| at as i32 + 1)
         .ok_or_else(|| Code::InvalidText.error(unknown()))
+}
+
+fn ranks(list: List, labels: List) -> Result<Vec<u8>> {
+    let ranked = |it| if let Value::Text(label) = &it { Ok(Value::Int(rank(label, labels)?.into())) } else { Ok(it) };
+    Ok(array::of_values(Element::Int4, list.values().map(ranked).collect::<Result<Vec<_>>>()?))
+}
+
+fn labelled(ranks: List, labels: List) -> Vec<u8> {
+    let label = |it| if let Value::Int(rank) = it { item(labels, rank as i32) } else { it };
+    array::of_values(Element::Text, ranks.values().map(label))
 }
 
 fn name_items(list: List) -> Vec<u8> {

@@ -32,7 +32,7 @@ impl SourceType {
         const SHARED: &str = "bool int2 int4 int8 float4 float8 numeric varchar bytea uuid json jsonb date time timestamp timestamptz interval";
         let size = u32::try_from(self.modifier - 4).ok();
         let item = match (self.base.as_str(), size.map(|size| (size >> 16, size & 0xffff))) {
-            _ if !self.labels.is_empty() && !self.is_array => freshet_sql::enum_type(&self.labels),
+            _ if !self.labels.is_empty() => freshet_sql::enum_type(&self.labels),
             ("box", _) => return "text".to_owned(),
             ("numeric", Some((precision @ 1..=38, scale))) if scale <= precision => {
                 format!("numeric({precision}, {scale})")

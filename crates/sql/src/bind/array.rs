@@ -239,7 +239,7 @@ impl Binder<'_> {
         }
         let is_ordering = matches!(op.as_str(), "<" | "<=" | ">" | ">=");
         crate::error::refuse(
-            is_ordering && self.context.labels_of(&value).is_some(),
+            is_ordering && [&value, &list].iter().any(|it| self.context.labels_of(it).is_some()),
             "ordering an enum against an array",
         )?;
         // Without items, only the array's type tells what the value must be.

@@ -3,7 +3,7 @@
 //! Its values are texts, so equality, grouping and printing need nothing. Wherever their order matters, the binder takes
 //! their *ranks* instead, which are their labels' positions. A text that is no label has no rank, and that is an error.
 
-use freshet_plan::{Comparison, Declared, Expr, ExprKind, Function, Type};
+use freshet_plan::{Comparison, Declared, Element, Expr, ExprKind, Function, Type};
 use sqlparser::ast::{DataType, EnumMember};
 
 use crate::rel::Context;
@@ -12,9 +12,9 @@ use crate::rel::exprs::{args, text};
 const RANK: &str = "enum rank";
 pub(super) const LABEL: &str = "enum label";
 
-/// The labels, if this is such a type.
+/// The labels, if this is such a type or an array of it.
 pub fn labels(written: &DataType) -> Option<Vec<String>> {
-    let DataType::Enum(members, None) = written else { return None };
+    let DataType::Enum(members, None) = super::literal::item_type(written).unwrap_or(written) else { return None };
     members.iter().map(|member| if let EnumMember::Name(label) = member { Some(label.clone()) } else { None }).collect()
 }
 
@@ -32,7 +32,8 @@ pub(super) fn unranked(expr: &Expr) -> Option<&[Expr; 2]> {
 
 /// The value with this rank.
 pub(super) fn labelled(rank: Expr, labels: Expr) -> Expr {
-    Expr::call(Function::Named(LABEL.to_owned()), vec![rank, labels], Type::Text)
+    let ty = if rank.ty == Type::Int4 { Type::Text } else { Type::Array(Element::Text) };
+    Expr::call(Function::Named(LABEL.to_owned()), vec![rank, labels], ty)
 }
 
 fn as_array(labels: &[String]) -> Option<Expr> {
@@ -40,9 +41,9 @@ fn as_array(labels: &[String]) -> Option<Expr> {
 }
 
 impl Context<'_> {
-    /// The array of labels, if the value is an enum's.
+    /// The array of labels, if the value is an enum's, or an array of such values.
     pub(super) fn labels_of(&self, value: &Expr) -> Option<Expr> {
-        let Declared::Enum(hash) = self.declared(value).filter(|_| value.ty == Type::Text)? else { return None };
+        let Declared::Enum(hash) = self.declared(value)? else { return None };
         as_array(self.catalog.enums.get(&hash)?)
     }
 
@@ -56,7 +57,8 @@ impl Context<'_> {
     pub(super) fn rank_all(&self, values: &mut [Expr]) -> Option<Expr> {
         let labels = values.iter().find_map(|value| self.labels_of(value))?;
         for value in values {
-            *value = Expr::call(Function::Named(RANK.to_owned()), vec![value.clone(), labels.clone()], Type::Int4);
+            let ty = if value.ty == Type::Text { Type::Int4 } else { Type::Array(Element::Int4) };
+            *value = Expr::call(Function::Named(RANK.to_owned()), vec![value.clone(), labels.clone()], ty);
         }
         Some(labels)
     }
@@ -75,7 +77,8 @@ impl Context<'_> {
             ExprKind::Call(Function::Compare(_), sides) => _ = self.rank_all(sides),
             ExprKind::Call(Function::Named(name), values) if name == "greatest" || name == "least" => {
                 if let Some(labels) = self.rank_all(values) {
-                    *expr = labelled(Expr { ty: Type::Int4, ..expr.clone() }, labels);
+                    let ty = values[0].ty;
+                    *expr = labelled(Expr { ty, ..expr.clone() }, labels);
                 }
             }
             _ => {}

@@ -1,4 +1,4 @@
-//! What `ALTER` does to a table or a view. None of it changes any view's rows.
+//! What `ALTER` does to a table or a view.
 
 use freshet_plan::{Column, Relation, Table, TableSource};
 use freshet_protocol::{TableId, ViewId};
@@ -56,6 +56,7 @@ impl Definer<'_> {
                 (Action::SetDefault(column, default), Relation::Table(id)) => {
                     self.set_default(id, column, default.as_deref()).map(|()| true)?
                 }
+                (Action::SetLabels(column, written), Relation::Table(id)) => self.set_labels(id, column, written)?,
                 (Action::AddKey(columns), Relation::Table(id)) => self.add_primary_key(id, columns).map(|()| true)?,
                 (Action::AddConstraint { constraint, validates }, Relation::Table(id)) => {
                     self.add_later_constraint(id, constraint, *validates).map(|()| true)?
@@ -182,7 +183,7 @@ impl Definer<'_> {
 
     /// The columns and the plan that a view's SQL would get now. The plan is `None` if only planning fails, and the
     /// whole is `None` if binding does.
-    fn meaning(&self, view: ViewId) -> Option<(Vec<Column>, Option<freshet_plan::Plan>)> {
+    pub(super) fn meaning(&self, view: ViewId) -> Option<(Vec<Column>, Option<freshet_plan::Plan>)> {
         let bound = self.bind_again(view, true).or_else(|_| self.bind_again(view, false)).ok()?;
         Some((bound.columns, bound.optimized.map(|optimized| optimized.plan)))
     }

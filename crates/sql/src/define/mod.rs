@@ -8,6 +8,7 @@ mod grant;
 mod history;
 mod index;
 pub mod infer;
+mod labels;
 mod lifetimes;
 mod named_source;
 mod placement;

@@ -75,7 +75,11 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
 
 /// A column may have a type that no cast has.
 pub(super) fn column_type(written: &ast::DataType) -> Result<Type> {
-    if enums::labels(written).is_some() { Ok(Type::Text) } else { data_type(written) }
+    match (enums::labels(written), written) {
+        (None, _) => data_type(written),
+        (Some(_), ast::DataType::Array(_)) => Ok(Type::Array(freshet_plan::Element::Text)),
+        (Some(_), _) => Ok(Type::Text),
+    }
 }
 
 /// Keeps the labels of a table's new column, if it is an enum.

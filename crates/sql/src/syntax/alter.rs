@@ -34,6 +34,8 @@ pub enum Action {
     },
     /// A column and its new default, if it is to have one.
     SetDefault(String, Option<Box<ast::Expr>>),
+    /// `ALTER COLUMN .. TYPE ENUM (..)`.
+    SetLabels(String, ast::DataType),
     /// `ADD PRIMARY KEY`, which stands alone.
     AddKey(Vec<ast::IndexColumn>),
     AddConstraint {
@@ -99,6 +101,12 @@ fn table_action(parser: &mut Parser) -> Result<Action> {
         let column = identifier(&parser.parse_identifier()?);
         if parser.parse_keywords(&[Keyword::SET, Keyword::DEFAULT]) {
             return Ok(Action::SetDefault(column, Some(parser.parse_expr()?.into())));
+        }
+        if parser.parse_keyword(Keyword::TYPE) || parser.parse_keywords(&[Keyword::SET, Keyword::DATA, Keyword::TYPE]) {
+            let written = parser.parse_data_type()?;
+            let is_enum = crate::bind::enums::labels(&written).is_some();
+            return crate::error::refuse(!is_enum, "changing a column's type, but for an enum's labels")
+                .map(|()| Action::SetLabels(column, written));
         }
         let drops = parser.parse_keywords(&[Keyword::DROP, Keyword::DEFAULT]);
         return crate::error::refuse(!drops, "changing anything of a column but its default")

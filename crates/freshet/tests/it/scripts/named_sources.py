@@ -161,27 +161,47 @@ ORDERINGS = """
     SELECT a.id, b.id FROM few a JOIN few b ON a.state < b.state ORDER BY 1, 2
     WITH c AS (SELECT array_agg(state) AS states FROM few) SELECT s FROM c, unnest(states) s ORDER BY 1
     SELECT string_agg(id::text, ',' ORDER BY state, id) FROM few
+    SELECT id, past FROM ops.trips ORDER BY past, id
+    SELECT min(past), max(past), max(past) > '{loaded}', min(past[1]), max(array_remove(past, 'loaded')) FROM ops.trips
+    SELECT past < '{loaded}', greatest(past, '{loaded}'), past[1:1] >= past, 'new' = ANY (past), past::text[] < '{loaded}' FROM ops.trips ORDER BY id
+    SELECT s FROM ops.trips, unnest(past) s ORDER BY 1
+    SELECT id FROM few ORDER BY ARRAY[state], id
+    SELECT array_agg(state ORDER BY id) FROM few GROUP BY id % 4 ORDER BY 1
+    SELECT ARRAY(SELECT state FROM ops.loads l WHERE l.id = few.id) FROM few ORDER BY 1
+    SELECT id FROM whole ORDER BY state, id LIMIT 5
     SELECT * FROM latest WHERE state > 'new' ORDER BY state"""
+
+
+def orders_alike(cluster, server):
+    for query in ORDERINGS.strip().splitlines():
+        here = subprocess.run([server.programs / "psql", "-qAtXc", query, cluster.dsn()], capture_output=True, text=True)
+        assert here.stdout.strip() == server.sql(query), (here, server.sql(query))
 
 
 def enums():
     views = """CREATE VIEW few AS SELECT id, state FROM ops.loads WHERE id < 8;
+               CREATE MATERIALIZED VIEW whole AS SELECT id, state FROM ops.loads; CREATE INDEX ON whole (state);
                CREATE MATERIALIZED VIEW latest AS SELECT id % 3 AS n, max(state) AS state FROM ops.loads GROUP BY 1"""
     with Postgres() as server, rig.Cluster() as cluster:
         server.sql(f"{OPS} INSERT INTO ops.loads VALUES (0, 0); {views}")
+        server.sql("""CREATE TABLE ops.trips (id INT PRIMARY KEY, past ops.state[]); INSERT INTO ops.trips VALUES
+            (1, '{new,loaded}'), (2, '{delivered}'), (3, '{new,NULL}'), (4, '{}'), (5, NULL), (6, '{new,delivered}')""")
         server.sql("ALTER TYPE ops.state ADD VALUE 'it''s a \\'")
         source = f"CREATE SOURCE erp WITH (postgres_url = 'postgresql://postgres@127.0.0.1:{server.port}')"
-        cluster.run(f"{source}; CREATE SCHEMA ops; IMPORT FOREIGN SCHEMA ops LIMIT TO (loads) FROM SERVER erp INTO ops")
+        cluster.run(f"{source}; CREATE SCHEMA ops; IMPORT FOREIGN SCHEMA ops LIMIT TO (loads, trips) FROM SERVER erp INTO ops")
         cluster.run(f"DROP TABLE ops.loads; {cluster.run('SHOW CREATE TABLE ops.loads')[0][1]}; {views}")
-        for query in ORDERINGS.strip().splitlines():
-            here = subprocess.run([server.programs / "psql", "-qAtXc", query, cluster.dsn()], capture_output=True, text=True)
-            assert here.stdout.strip() == server.sql(query), (here, server.sql(query))
+        orders_alike(cluster, server)
         server.sql("ALTER TYPE ops.state ADD VALUE 'lost' BEFORE 'new'")
         server.sql("UPDATE ops.loads SET state = 'lost' WHERE id = 1")
         comes_to(cluster, "SELECT id FROM few WHERE state = 'lost'", [[1]])
         assert refusal(cluster, "SELECT id FROM few ORDER BY state") == refusal(cluster, "SELECT min(state) FROM few") == "22P02"
         assert refusal(cluster, "SELECT array_agg(DISTINCT state ORDER BY state) FROM few") == "0A000"
         assert refusal(cluster, "TABLE latest") and refusal(cluster, "CREATE TABLE own (e ENUM ('a'))") == "0A000"
+        assert refusal(cluster, "SELECT 'new' < ANY (past) FROM ops.trips") == "0A000"
+        assert refusal(cluster, "ALTER TABLE ops.loads ALTER kg TYPE ENUM ('a')") == "0A000"
+        cluster.run("ALTER TABLE ops.loads ALTER state TYPE ENUM ('lost', 'new', 'loaded', 'delivered')")
+        server.sql("REFRESH MATERIALIZED VIEW latest; REFRESH MATERIALIZED VIEW whole")
+        orders_alike(cluster, server)
 
 
 def publications():
@@ -297,6 +317,10 @@ def kafka():
                        WITH (format = 'protobuf', kafka_start = '{between}')""")
         cluster.run("DROP TABLE since;" + cluster.run("SHOW CREATE TABLE since")[0][1])
         comes_to(cluster, "TABLE since ORDER BY 1", [[2, "k", 0, 1, {"a": "b", "c": "\\xff", "d": None}], [3, None, 0, 2, {}]])
+        cluster.run("""CREATE TABLE checked (truckid INT CHECK (truckid <> 2), o BIGINT, absent INT DEFAULT 7,
+                       total BIGINT GENERATED ALWAYS AS (truckid + o + absent) STORED)
+                       FROM bus TOPIC 'pings' INCLUDE OFFSET AS o WITH (format = 'protobuf')""")
+        comes_to(cluster, "SELECT truckid, total, (SELECT count(*) FROM checked_errors) FROM checked ORDER BY 1", [[1, 8, 1], [3, 12, 1]])
         send({"id": 1, "stops": [2], "day": 1}, "fares")
         cluster.run("CREATE TABLE fares (*, PRIMARY KEY (id)) FROM bus TOPIC 'fares' WITH (format = 'avro')")
         comes_to(cluster, "SELECT id, stops[1], day + 1 FROM fares", [[1, 2, "1970-01-03"]])
