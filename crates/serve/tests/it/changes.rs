@@ -252,15 +252,15 @@ async fn a_statement_that_would_lose_history_is_refused() {
 async fn a_replacement_whose_view_is_stopped_changes_nothing() {
     let cluster = Cluster::start(SCHEMA).await;
     let epoch = cluster.sql("INSERT INTO t SELECT 0, 0 FROM generate_series(1, 60000)").await;
-    // A costly view is forked off, and is stopped only once its fork is this far behind.
-    cluster.sql("ALTER POOL default SET (max_lag = '3 seconds')").await;
+    // A view holds equal rows as one with a count, so the join's count overflows at once.
+    cluster.sql("CREATE MATERIALIZED VIEW u AS SELECT k FROM t").await;
     let replace = "CREATE TABLE also (k INT);
-        CREATE OR REPLACE MATERIALIZED VIEW other AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM t a, t b, t c, t d";
+        CREATE OR REPLACE MATERIALIZED VIEW other AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM u a, u b, u c, u d";
     let (status, reply) = cluster.post(0, "/v1/sql", "text/plain", replace).await;
     assert_eq!((status, &reply["error"]["code"]), (400, &json!("replacement_failed")), "{reply}");
     assert_eq!(cluster.select("SELECT * FROM other", epoch).await, json!([[60_002]]));
     let (_, catalog) = cluster.get(1, "/v1/catalog").await;
-    assert_eq!([&catalog["tables"], &catalog["views"]].map(|list| list.as_array().unwrap().len()), [1, 3]);
+    assert_eq!([&catalog["tables"], &catalog["views"]].map(|list| list.as_array().unwrap().len()), [1, 4]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
