@@ -129,3 +129,14 @@ async fn a_view_that_is_costly_in_every_epoch_keeps_up_and_is_never_seen_between
     assert_eq!(scene.stops().await, [""; 0]);
     assert_eq!(scene.run("TABLE v").await, json!([[200, 32]]));
 }
+
+#[tokio::test]
+async fn a_replacement_that_is_forked_off_during_its_backfill_is_not_swapped_in() {
+    let mut scene = Scene::new(2, "1GiB", "400ms").await;
+    scene.run("CREATE TABLE t (k INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await;
+    scene.run("INSERT INTO t SELECT 0 FROM generate_series(1, 60000)").await;
+    scene.run("ALTER POOL default SET (max_lag = '3 seconds')").await;
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM t a, t b, t c, t d";
+    assert_eq!(scene.ask(replace).await.unwrap_err(), "replacement_failed");
+    assert_eq!(scene.run("TABLE v").await, json!([[60_000]]));
+}
