@@ -96,7 +96,8 @@ pub enum ReplicaRecord {
     Members(Arc<Members>),
     /// For the status, once the team has caught up after them.
     Rebalanced(Vec<Rebalance>),
-    /// The team has finished an epoch with this catalog. A replay does not take that back.
+    /// The team has finished an epoch with this catalog. A replay does not take that back. It counts for both twins,
+    /// since statements are answered as soon as one has got that far.
     Reached(CatalogVersion),
     /// The checkpoint within an epoch is given up, so the next generation starts from the last whole epoch's.
     Rewound,

@@ -63,7 +63,7 @@ pub struct ReplicaState {
     pub held: Held,
     /// The views that it has lost since its checkpoint, each with the epoch from which it is gone.
     pub dropped: Vec<(Epoch, ViewId)>,
-    /// As the last [`ReplicaRecord::Reached`].
+    /// The newest that either twin has [reached](ReplicaRecord::Reached).
     pub reached: CatalogVersion,
     /// [`TeamRules::ignored`] from each version on in which it changed, back to that of its checkpoint.
     pub ignored: BTreeMap<CatalogVersion, BTreeSet<TableId>>,
@@ -464,7 +464,11 @@ impl Ledger {
                 replica.members.clone_from(members);
                 replica.held.follow(&members.stopped_tables, replayed.iter().map(|work| &**work));
             }
-            ReplicaRecord::Reached(version) => self.replicas.0.get_mut(name).expect(OPEN).reached = *version,
+            ReplicaRecord::Reached(version) => {
+                for (_, twin) in self.replicas.0.iter_mut().filter(|(id, _)| id.team == name.team) {
+                    twin.reached = twin.reached.max(*version);
+                }
+            }
             ReplicaRecord::Rebalanced(rebalances) => {
                 let listed = &mut self.replicas.0.get_mut(name).expect(OPEN).rebalances;
                 // Each replaces what was logged as it began.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use freshet_client::PoolStatus;
 use freshet_launch::Layout;
 use serde_json::Value;
 
@@ -59,6 +60,13 @@ async fn either_twin_alone_serves_screens_queries_and_ddl_and_both_agree() {
         it.sql(&format!("CREATE MATERIALIZED VIEW {view} AS {QUERY}")).await;
         it.watch(&["plain", view]).await;
         it.selects(&format!("SELECT kind, total FROM {view} JOIN kinds ON kind = id")).await;
+        // Sinks send only up to the team's checkpoint. A stop in twin A would take back what only twin B has saved.
+        let team = async || it.client.status().await.unwrap().teams.remove(0);
+        let saved = |status: &PoolStatus| status.others["checkpoint_epoch"].as_u64().unwrap();
+        let is_ahead = |twins: &[PoolStatus]| saved(&twins[1 - side]) > saved(&twins[side]);
+        until("a checkpoint of one twin", async || is_ahead(&team().await.twins)).await;
+        let team = team().await;
+        assert_eq!(saved(&team), saved(&team.twins[0]));
         it.cluster.resume(&paused).unwrap();
     }
 
@@ -70,5 +78,32 @@ async fn either_twin_alone_serves_screens_queries_and_ddl_and_both_agree() {
     assert_eq!(it.cluster.settle().await.unwrap().teams[0].twins_reason, "the pool has too few workers");
     it.keeps_up(&screen).await;
     assert_eq!(screen.snapshots(), 1);
+    it.finish().await;
+}
+
+/// Twin A is stuck before the `CREATE`, which twin B has answered. It must keep up the dropped view's state until then.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drop_stops_no_sharer_that_only_twin_b_has_made_so_far() {
+    let coordinator_flags = ["--twins-from=5", "--force-twins", "--failure-timeout=600s"].map(String::from).into();
+    let (directory, cluster) = cluster(|layout| Layout { workers: 6, coordinator_flags, ..layout }).await;
+    let mut it = Loaded::on(directory, cluster.client(), cluster, &[]).await;
+    let [first, _] = it.twins().await;
+    it.cluster.pause(&first[0]).unwrap();
+    it.keeps_up(&it.watch(&["plain"]).await).await;
+    it.sql(&format!("CREATE MATERIALIZED VIEW sharer AS {QUERY}")).await;
+    let screen = it.watch(&["sharer"]).await;
+    it.sql("DROP MATERIALIZED VIEW plain").await;
+
+    let client = it.client.clone();
+    let twin_a = async || client.status().await.unwrap().teams.remove(0).twins.remove(0);
+    until("a stall", async || twin_a().await.lag_ms > 2000).await;
+    for (worker, left) in first[1..].iter().zip([2, 1]) {
+        it.cluster.kill(worker).unwrap();
+        until("a new generation", async || twin_a().await.workers == left).await;
+    }
+    it.cluster.resume(&first[0]).unwrap();
+    it.cluster.settle().await.unwrap();
+    it.selects("SELECT kind, total FROM sharer").await;
+    it.keeps_up(&screen).await;
     it.finish().await;
 }
