@@ -339,6 +339,21 @@ mod tests {
     }
 
     #[test]
+    fn a_join_or_leave_moves_only_its_own_share_however_often_places_have_changed_hands() {
+        for count in [3, 8, 24] {
+            let (mut now, mut random) = (skewed(count), count);
+            for _ in 0..200 {
+                random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                let changed = worker((random >> 33) % (2 * count));
+                if now.workers.iter().any(|member| *member != changed) {
+                    now = toggle(&now, changed);
+                }
+            }
+            assert!(now.places.iter().any(|(worker, place)| worker != place));
+        }
+    }
+
+    #[test]
     fn leave_after_skew_moves_too_much() {
         for count in [2, 3, 4, 8, 24] {
             (1..count).fold(skewed(count), |now, leaver| toggle(&now, worker(leaver)));
