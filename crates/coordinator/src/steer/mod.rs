@@ -259,7 +259,8 @@ impl Steering {
                 (Target::new(ledger.members, workers, stops.views, cause, &self.roster), since, true)
             }
             Diagnosis::Sound => {
-                match self.moving.take_if(|moving| moving.is_due(now, &checkpoint, !records.is_empty(), backlog_age)) {
+                let behind = admission.backlog_age(now);
+                match self.moving.take_if(|moving| moving.is_due(now, &checkpoint, !records.is_empty(), behind)) {
                     Some(Move { target, began, steps_back, .. }) => {
                         self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
                         (target, began, false)

@@ -77,22 +77,41 @@ fn views_and_subscribers_are_right_while_views_are_forked_off_and_merged_back() 
     assert_all_pass(0..12, |seed| run_with_forks(seed, None));
 }
 
+fn twin_seeds(count: u64) -> Range<u64> {
+    freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + count
+}
+
 #[test]
-fn every_promise_holds_with_twins() {
-    let seeds = |count| freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + count;
-    assert_all_pass(seeds(60), |seed| run_with_runaways(seed, None));
+fn every_promise_holds_with_twins_beside_runaway_views() {
+    assert_all_pass(twin_seeds(60), |seed| run_with_runaways(seed, None));
     // One entry closes a twin and sends a status.
     run_with_runaways(1000011020, None).unwrap();
-    assert_all_pass(seeds(40), |seed| run_with_spilling(seed, None));
-    assert_all_pass(seeds(4), |seed| freshet_sim::run_with_sinks(seed, Some(4)));
-    assert_all_pass(seeds(8), |seed| run_with_teams(seed, None));
-    assert_all_pass(seeds(8), |seed| run_with_forks(seed, None));
+}
+
+#[test]
+fn every_promise_holds_with_twins_that_spill() {
+    assert_all_pass(twin_seeds(40), |seed| run_with_spilling(seed, None));
+}
+
+#[test]
+fn a_sinks_backlog_has_each_epochs_changes_once_with_twins() {
+    assert_all_pass(twin_seeds(4), |seed| freshet_sim::run_with_sinks(seed, Some(4)));
+}
+
+#[test]
+fn teams_with_twins_split_and_merge() {
+    assert_all_pass(twin_seeds(8), |seed| run_with_teams(seed, None));
+}
+
+#[test]
+fn teams_with_twins_fork_views_off_and_merge_them_back() {
+    assert_all_pass(twin_seeds(8), |seed| run_with_forks(seed, None));
 }
 
 /// The time is simulated. Without twins, a silent worker alone costs the failure timeout of a second.
 #[test]
 fn twins_hide_every_fault_of_a_worker() {
-    let seeds = freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + DRILLS.len() as u64;
+    let seeds = twin_seeds(DRILLS.len() as u64);
     let drill_at = |seed| Drill::of(seed).to_string().starts_with("Worker").then(|| Drill::of(seed).run(seed, None));
     assert_all_pass(seeds, |seed| match drill_at(seed).transpose()? {
         Some(stall) if stall.worst.as_millis() > 500 => Err(format!("{} costs {stall:?}", Drill::of(seed))),
@@ -151,11 +170,7 @@ fn a_joiner_that_can_not_load_does_not_keep_a_slow_worker_in() {
 
 #[test]
 fn a_member_without_the_store_is_put_out_in_time_beside_a_slow_one() {
-    // Each of the two faults may take 3 s to be sure of.
-    assert_all_pass(0..12, |seed| match Drill::SLOW_WORKER_BESIDE_A_STORELESS_MEMBER.run(seed, None)? {
-        stall if stall.worst.as_secs() < 6 => Ok(()),
-        stall => Err(format!("it costs {stall:?}")),
-    });
+    assert_all_pass(0..12, |seed| is_timely(Drill::SLOW_WORKER_BESIDE_A_STORELESS_MEMBER, seed));
 }
 
 #[test]
