@@ -124,7 +124,7 @@ pub mod tag {
     pub const EDIT: u8 = 3;
     /// A block of appended facts.
     pub const BLOCK: u8 = 4;
-    /// Some [`super::FactChange`]s. They are netted, and in the order of their hashes and counts.
+    /// Some [`super::FactChange`]s. They are netted, and those of one fact are together, in the order of their counts.
     pub const CHANGES: u8 = 5;
     /// The number of a block that has expired.
     pub const FORGET: u8 = 6;
@@ -169,6 +169,7 @@ impl<'a> Update<'a> {
 /// A change of facts that may be retracted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FactChange<'a> {
+    /// Until the directory has placed the fact, this is its home.
     pub shard: Vnode,
     /// Of the fact's identity.
     pub hash: u32,

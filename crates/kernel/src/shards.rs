@@ -31,6 +31,7 @@ pub mod slot {
     // Those of the facts.
     pub const FACTS_REGISTRY: u8 = 3;
     pub const FILLS: u8 = 4;
+    pub const DIRECTORY: u8 = 6;
 
     // The kernel's bags. Many are written far more often than they are read.
     pub const POSTINGS: u8 = 0;

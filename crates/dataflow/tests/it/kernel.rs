@@ -210,3 +210,39 @@ fn a_crash_just_after_a_cancelled_replan_loads_the_older_plans_state() {
         assert_eq!(local.select("v").unwrap(), [[3, 50, 100]], "seed {seed}");
     }
 }
+
+/// For each member, the rows that a node with such a task gets and gives in the next epoch.
+fn traffic(local: &mut Local, is_wanted: fn(&Task) -> bool) -> Vec<(u64, u64)> {
+    let epoch = local.settle();
+    let node = *local.catalog().graph.nodes.iter().find(|(_, node)| is_wanted(&node.task)).unwrap().0;
+    let rows = |reply| match reply {
+        Reply::Profile(nodes) => {
+            nodes.iter().find(|it| it.node == node.0).map_or((0, 0), |it| (it.rows_in, it.rows_out))
+        }
+        _ => unreachable!(),
+    };
+    local.engines().map(|engine| rows(engine.answer(&Question::Profile { epoch }))).collect()
+}
+
+#[test]
+fn keyed_facts_share_copies_of_dimension_rows_and_their_updates_spread_to_new_members() {
+    let mut local = with_strategy(Local::new(1, 0), Strategy::AlwaysKernel);
+    local.define(&format!("{TABLES}; CREATE MATERIALIZED VIEW v AS {}", QUERIES[1]));
+    local.insert("zones", &Vec::from_iter((0..10).map(|id| [id, 0, 7])));
+    local.settle();
+    let orders = |a: i64| Vec::from_iter((0..3000).map(|id| [id, id % 10, a]));
+    local.send("orders", Insert, &orders(1));
+    assert_eq!(traffic(&mut local, |task| matches!(task, Task::Dimension(_)))[0].1, 10);
+
+    local.rebalance(3);
+    local.send("orders", Insert, &orders(2)[..2000]);
+    local.settle();
+    local.send("orders", Insert, &orders(3)[..2000]);
+    let joined = traffic(&mut local, |task| matches!(task, Task::Kernel(_)));
+    assert!(joined.len() == 3 && joined.iter().all(|(_, rows)| *rows > 800), "{joined:?}");
+
+    local.insert("zones", &[[0, 0, 8]]);
+    local.send("orders", Delete, &orders(0)[1..2999]);
+    local.settle();
+    assert_eq!(local.select("v").unwrap(), [[7, 1], [8, 3]]);
+}

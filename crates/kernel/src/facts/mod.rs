@@ -1,9 +1,11 @@
 //! Puts each fact into a shard, and requests the dimension rows that it refers to.
 //!
-//! A fact that may be retracted has one of a fixed set of shards, by its identity. One that is only appended may be anywhere.
-//! Those go to a thread by the lookup that has the most keys, so that few shards copy each row of the largest dimension.
-//! A thread then fills one shard after another.
+//! A fact that may be retracted goes to a thread by its identity, where the [`directory`] knows its shard. One that is only
+//! appended may be anywhere. Those go to a thread by the lookup that has the most keys, so that few shards copy each row of
+//! the largest dimension. A thread fills one shard after another.
 
+mod directory;
+mod fills;
 mod uncovered;
 
 use arrow::array::ArrayRef;
@@ -12,9 +14,9 @@ use freshet_plan::{Type, Value};
 use freshet_protocol::{Epoch, VNODES, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, array_of, key_hash, varint, vnode_of};
 use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Blocks, Rows, StoredRow, decode};
-use freshet_state::{Key, Map, Tables};
-use serde::{Deserialize, Serialize};
+use freshet_state::{Key, Tables};
 
+use self::fills::{Fill, Filler};
 use crate::batches::take_batch;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Messages, Request, tag};
@@ -23,13 +25,10 @@ use crate::shape::Shape;
 use crate::shards::slot;
 use crate::store::Store;
 
-/// A thread goes on to another shard once its appended facts take this much. A larger shard would need fewer copies of
-/// dimension rows, but a shard is moved and recovered as a whole.
-const SHARD_BYTES: u64 = 16 << 20;
 /// About what a fact's entries in the indexes take.
 const INDEXED_FACT_BYTES: usize = 16;
-/// How many shards there are for facts that may be retracted. State depends on it.
-const HASHED_SHARDS: u64 = 256;
+/// How many homes there are for facts that may be retracted. State depends on it.
+const HOMES: u64 = 256;
 /// Appended facts that no key places are dealt to the workers in runs of so many.
 const DEALT_ROWS: usize = 1024;
 
@@ -62,28 +61,6 @@ struct Expiry {
     /// The bounds are of the one watermark that the operator is given, and not of `now()`.
     by_watermark: bool,
     clock_type: Type,
-}
-
-/// How far a shard has been filled with appended facts.
-#[derive(Default, Serialize, Deserialize)]
-struct Fill {
-    blocks: u64,
-    /// Of the facts that it has been given, less those that have left their window.
-    bytes: u64,
-    /// If its facts have epochs, each block has a fact of this one or a later one.
-    covered_until: u64,
-    /// Whether it has lost [`uncovered`] facts, and has counted its references since.
-    is_trimmed: bool,
-}
-
-impl Fill {
-    fn of(fills: &Map, shard: Vnode) -> Self {
-        fills.get(Key::new(shard, &[])).map(|it| postcard::from_bytes(it).expect("it was stored")).unwrap_or_default()
-    }
-
-    fn store(&self, fills: &mut Map, shard: Vnode) {
-        fills.put(Key::new(shard, &[]), &postcard::to_stdvec(self).expect("it is plain data"));
-    }
 }
 
 /// What some facts mean for their shards' references.
@@ -135,7 +112,7 @@ impl Facts {
         let first = u64::from(outbox.own_vnode(&[]).0);
         for ((identity, bytes), &count) in identities.iter().zip(rows.iter()).zip(&batch.counts) {
             let hash = key_hash(identity);
-            let shard = Vnode(((first + (hash >> 32) * (VNODES as u64 / HASHED_SHARDS)) % VNODES as u64) as u16);
+            let shard = Vnode(((first + (hash >> 32) * (VNODES as u64 / HOMES)) % VNODES as u64) as u16);
             record.clear();
             FactChange { shard, hash: hash as u32, row: StoredRow { bytes, count } }.write(&mut record);
             outbox.send(shard, &[&record]);
@@ -252,7 +229,7 @@ impl Facts {
         Ok(())
     }
 
-    fn receive_changes(&self, tables: Tables, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+    fn receive_changes(&mut self, tables: Tables, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut changes: Vec<FactChange> = records.iter().flat_map(|it| FactChange::read(it.vnode, it.bytes)).collect();
         changes.sort_unstable();
         changes.dedup_by(|next, kept| {
@@ -264,6 +241,10 @@ impl Facts {
         for versions in changes.chunk_by_mut(|a, b| (a.shard, a.hash) == (b.shard, b.hash)) {
             versions.sort_unstable_by_key(|change| change.row.count);
         }
+        let mut filler = self.filler(tables);
+        directory::place(tables, &mut filler, self.shape.roots().count(), &mut changes);
+        self.open = filler.finish();
+        changes.sort_by_key(|change| change.shard);
 
         let (mut rest, mut messages) = (&changes[..], Messages::new(0, Audience::Kernel));
         while !rest.is_empty() {
@@ -280,15 +261,8 @@ impl Facts {
         messages.flush(out)
     }
 
-    /// The fullest shard that has room. If none has, all get as much room again.
-    fn choose_shard(&self, tables: Tables, fills: &Map) -> Vnode {
-        // Each kernel prefers other vnodes, so that a lost worker's shards have many heirs.
-        let salt = self.shape.paths.first().map_or(0, |path| path.id as u64);
-        let rank = |shard: &Vnode| {
-            let bytes = Fill::of(fills, *shard).bytes;
-            (bytes / SHARD_BYTES, std::cmp::Reverse(bytes), key_hash(&(salt ^ u64::from(shard.0)).to_le_bytes()))
-        };
-        Vnode::all().filter(|vnode| tables.owns(*vnode)).min_by_key(rank).expect("records came for an owned vnode")
+    fn filler<'a>(&self, tables: Tables<'a>) -> Filler<'a> {
+        Filler::new(tables, self.open, self.shape.paths.first().map_or(0, |path| path.id as u64))
     }
 
     fn append(
@@ -316,10 +290,10 @@ impl Facts {
             (terms, rows) = timed.into_iter().unzip();
         }
 
-        let (mut fills, mut messages, mut start) = (tables.map(slot::FILLS), Messages::new(0, Audience::Kernel), 0);
+        let (mut filler, mut messages, mut start) = (self.filler(tables), Messages::new(0, Audience::Kernel), 0);
         while start < rows.len() {
-            let shard = self.open.unwrap_or_else(|| self.choose_shard(tables, &fills));
-            let (before, mut len, mut weight) = (Fill::of(&fills, shard), 0, 0);
+            let shard = filler.open_shard();
+            let (before, mut len, mut weight) = (*filler.fill(shard), 0, 0);
             messages.add(shard, out, |bytes| {
                 bytes.push(tag::BLOCK);
                 let first_byte = bytes.len();
@@ -335,10 +309,10 @@ impl Facts {
             }
             let last = self.first_epoch.map_or(0, |_| self.last_epoch(block));
             let covered_until = if before.blocks == 0 { last } else { last.min(before.covered_until) };
-            let after = Fill { blocks: before.blocks + 1, bytes: before.bytes + weight, covered_until, ..before };
-            after.store(&mut fills, shard);
-            self.open = Some(shard).filter(|_| after.bytes / SHARD_BYTES == before.bytes / SHARD_BYTES);
+            *filler.fill(shard) = Fill { blocks: before.blocks + 1, covered_until, ..before };
+            filler.add(shard, weight as i64);
         }
+        self.open = filler.finish();
         messages.flush(out)
     }
 
@@ -352,9 +326,9 @@ impl Facts {
 
     fn forget_expired(&self, context: &Context, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (tables, horizon) = (context.tables, self.horizon(context).to_be_bytes());
-        let (mut expiring, mut fills) = (tables.index(slot::EXPIRING), tables.map(slot::FILLS));
+        let (mut expiring, mut filler) = (tables.index(slot::EXPIRING), self.filler(tables));
         let (blocks, mut messages) = (Blocks(tables.map(slot::PAGES)), Messages::new(0, Audience::Kernel));
-        for shard in expiring.vnodes() {
+        'shards: for shard in expiring.vnodes() {
             let key = Key::new(shard, &[]);
             let due = expiring.rows(key).iter().map(|(entry, _)| entry).take_while(|entry| entry[..8] < horizon[..]);
             for entry in due.map(<[u8]>::to_vec).collect::<Vec<_>>() {
@@ -369,14 +343,14 @@ impl Facts {
                 self.request(tables, self.shape.roots(), facts, References::OfBlock(-1), out)?;
                 messages.forget(shard, block, out)?;
                 expiring.discard(key, &entry, 1);
-                let fill = Fill::of(&fills, shard);
-                Fill { bytes: fill.bytes - weight, ..fill }.store(&mut fills, shard);
+                filler.add(shard, -(weight as i64));
                 if !out.has_fuel() {
                     // The rest can wait for a later call.
-                    return messages.flush(out);
+                    break 'shards;
                 }
             }
         }
+        filler.finish();
         messages.flush(out)
     }
 }
