@@ -10,7 +10,6 @@ mod decorrelate;
 pub mod deferral;
 mod differences;
 mod differing;
-mod dimensions;
 mod early_limits;
 mod extremes;
 mod first_rows;
@@ -72,8 +71,6 @@ enum Pass {
     Decorrelate,
     /// Chooses the order of the joins.
     OrderJoins,
-    /// Joins dimensions without keys to each other before they meet the facts.
-    JoinDimensionsFirst,
     /// Joins a single row to an aggregate's groups, instead of to its input.
     JoinSingleRowsLate,
     /// Turns a window function over a whole partition into a join with an aggregate.
@@ -124,7 +121,6 @@ const PASSES: &[Pass] = &[
     Pass::PushDownFilters,
     Pass::OrderJoins,
     Pass::PushDownFilters,
-    Pass::JoinDimensionsFirst,
     Pass::Trim(JoinOrder::Final),
     Pass::FindKey,
     // The remaining passes make the plan cheaper to maintain. Its key can no longer be proved after them.
@@ -216,7 +212,6 @@ impl Optimizer<'_, '_> {
             Pass::DeferLateralErrors => deferral::defer_lateral_errors(context, rel)?,
             Pass::Decorrelate => decorrelate::decorrelate(context, rel)?,
             Pass::OrderJoins => join_order::order_joins(context, rel),
-            Pass::JoinDimensionsFirst => dimensions::join_dimensions_first(context, rel),
             Pass::JoinSingleRowsLate => single_rows::join_single_rows_late(context, rel),
             Pass::JoinPartitions => partitions::join_partitions(context, rel, false)?,
             Pass::SinkLimits => first_rows::sink_limits(context, rel),

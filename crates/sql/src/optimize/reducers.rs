@@ -4,8 +4,7 @@
 //! regions. Joining the shops to the regions first would avoid that, but without keys it may be a many-to-many join of rows
 //! that the written order never pairs. So the order stays, and the shops get a semi join with the regions, which can only
 //! drop rows. The shops that are left then *reduce* the table before them in the same way. This is the first half of
-//! Yannakakis's algorithm. Tables with keys are the matter of [`super::snowflakes`], and those that seem to have one of
-//! [`super::dimensions`].
+//! Yannakakis's algorithm. Tables with keys are the matter of [`super::snowflakes`].
 //!
 //! A reduction goes below the table's other semi and anti joins, which would store the rows that it drops. If it drops
 //! nothing, it costs one more copy of both tables.
@@ -25,7 +24,7 @@ pub fn reduce_joins(context: &Context, rel: Rel) -> Rel {
     // A reduction would keep rows from an expression that fails for them, or store rows that these joins forget.
     let may_reduce = !rel.can_fail() && !rel.has_watermark(context) && !rel.reads_now();
     let (mut rel, mut conjuncts) = (rel, Vec::new());
-    let mut inputs = chain(&mut rel, &mut conjuncts, &|first| looks_small(context, first) && has_pin(first));
+    let mut inputs = chain(&mut rel, &mut conjuncts);
     for input in &mut inputs {
         input.update(|input| reduce_joins(context, input));
     }
@@ -36,14 +35,13 @@ pub fn reduce_joins(context: &Context, rel: Rel) -> Rel {
 }
 
 /// The inputs of a chain of inner joins, in the order in which they are joined. Adds its conditions to `conjuncts`.
-/// The first joins count as one input if `is_one` says so.
-pub fn chain<'a>(rel: &'a mut Rel, conjuncts: &mut Vec<Expr>, is_one: &dyn Fn(&Rel) -> bool) -> Vec<&'a mut Rel> {
+fn chain<'a>(rel: &'a mut Rel, conjuncts: &mut Vec<Expr>) -> Vec<&'a mut Rel> {
     if rel.join_kind() != Some(JoinKind::Inner) {
         return vec![rel];
     }
     conjuncts.extend(rel.conjuncts());
     let [left, right] = &mut rel.inputs[..] else { unreachable!("a join has two inputs") };
-    let mut inputs = if is_one(left) { vec![left] } else { chain(left, conjuncts, is_one) };
+    let mut inputs = chain(left, conjuncts);
     inputs.push(right);
     inputs
 }
@@ -51,7 +49,7 @@ pub fn chain<'a>(rel: &'a mut Rel, conjuncts: &mut Vec<Expr>, is_one: &dyn Fn(&R
 fn reduce(context: &Context, inputs: &mut [&mut Rel], conjuncts: &[Expr]) {
     let searches: Vec<Option<usize>> = inputs.iter().map(|input| searches_above_scan(context, input)).collect();
     let is_small: Vec<bool> = inputs.iter().map(|input| looks_small(context, input)).collect();
-    let mut drops_rows: Vec<bool> = inputs.iter().map(|input| has_pin(input)).collect();
+    let mut drops_rows: Vec<bool> = inputs.iter().map(|input| input.is_pinned()).collect();
     // A table whose first join is with a keyed one may be the facts of a kernel, which a semi join would take it off.
     let meets_no_lookup =
         |at: usize| searches[..at.max(2)].iter().enumerate().any(|(other, it)| other != at && it.is_some());
@@ -61,9 +59,8 @@ fn reduce(context: &Context, inputs: &mut [&mut Rel], conjuncts: &[Expr]) {
         if !drops_rows[reducer] {
             continue;
         }
-        // The first two inputs meet at once, and of the others only the nearest is reduced. Dimensions that have been joined
-        // to each other have gone ahead already, as far as that pays.
-        let mut may_go_back = reducer >= 2 && inputs[reducer].join_kind().is_none();
+        // The first two inputs meet at once, and of the others only the nearest is reduced.
+        let mut may_go_back = reducer >= 2;
         for target in (0..inputs.len()).rev().filter(|at| *at != reducer) {
             let Some(depth) = searches[target] else { continue };
             let (of_target, of_reducer) = (inputs[target].ids(), inputs[reducer].ids());
@@ -100,19 +97,8 @@ fn searches_above_scan(context: &Context, rel: &Rel) -> Option<usize> {
     searches_above_scan(context, left).filter(|_| right.is_append_only(context)).map(|below| below + 1)
 }
 
-/// Whether this is a scan of a table that has neither a key nor a time, or an inner join of such scans.
+/// Whether this is a scan of a table that has neither a key nor a time. Events nearly always have a time.
 fn looks_small(context: &Context, rel: &Rel) -> bool {
-    match rel.join_kind() {
-        Some(JoinKind::Inner) => rel.inputs.iter().all(|input| looks_small(context, input)),
-        _ => rel.is_append_only(context) && !has_time(rel),
-    }
-}
-
-fn has_pin(rel: &Rel) -> bool {
-    rel.is_pinned() || rel.join_kind() == Some(JoinKind::Inner) && rel.inputs.iter().any(has_pin)
-}
-
-/// Whether what this scans has a column of dates or times, as events nearly always do.
-pub fn has_time(rel: &Rel) -> bool {
-    rel.scanned().defines.iter().any(|var| matches!(var.ty, Type::Date | Type::Timestamp | Type::TimestampTz))
+    let is_time = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+    rel.is_append_only(context) && !rel.scanned().defines.iter().any(|var| is_time(var.ty))
 }

@@ -74,14 +74,12 @@ pub fn is_filtered_by_lookups(context: &Context, join: &Rel, side: usize) -> boo
 
 /// Whether the conjuncts equate the whole key of a keyed table to something that is computed from these columns.
 fn is_lookup(context: &Context, columns: &Ids, table: &Rel, conjuncts: &[Expr]) -> bool {
-    table_key(context, table).is_some_and(|key| key.iter().all(|id| equates(conjuncts, columns, *id)))
-}
-
-/// Whether one of the conjuncts equates a variable to something that is computed from these columns.
-pub fn equates(conjuncts: &[Expr], columns: &Ids, id: usize) -> bool {
-    let key = Ids::from([id]);
-    let equates = |conjunct| as_key(conjunct, columns, &key).is_some_and(|it| !it.nulls_equal && is_bare(it.right));
-    conjuncts.iter().any(|conjunct| !can_fail(conjunct) && equates(conjunct))
+    let is_equated = |id: &usize| {
+        let key = Ids::from([*id]);
+        let equates = |conjunct| as_key(conjunct, columns, &key).is_some_and(|it| !it.nulls_equal && is_bare(it.right));
+        conjuncts.iter().any(|conjunct| !can_fail(conjunct) && equates(conjunct))
+    };
+    table_key(context, table).is_some_and(|key| key.iter().all(is_equated))
 }
 
 /// Whether the expression is a column, or a cast of one.
@@ -100,13 +98,12 @@ fn table_key(context: &Context, rel: &Rel) -> Option<Vec<usize>> {
 }
 
 /// Whether the dimension has a filter. `IS NOT NULL` does not count, since it seldom drops much.
-pub fn is_filtered(dimension: &Rel) -> bool {
+fn is_filtered(dimension: &Rel) -> bool {
     let is_not_null = |conjunct: &Expr| {
         matches!(conjunct.kind, ExprKind::Call(Function::Not, _))
             && matches!(args(conjunct)[0].kind, ExprKind::Call(Function::IsNull, _))
     };
-    dimension.join_kind() != Some(JoinKind::Inner) && !dimension.conjuncts().iter().all(is_not_null)
-        || dimension.inputs.iter().any(is_filtered)
+    !dimension.conjuncts().iter().all(is_not_null) || dimension.inputs.iter().any(is_filtered)
 }
 
 /// The relation that is on the left of all outer, semi and anti joins at the top of this one, or itself if there are none.

@@ -11,7 +11,6 @@ const TABLES: &str = "
     CREATE TABLE recent (device int, sensor int, level int, at timestamp, WATERMARK FOR at AS at - INTERVAL '1 hour');
     CREATE TABLE sites (id int, region int);
     CREATE TABLE regions (id int, name text);
-    CREATE TABLE areas (name text, id int);
     CREATE MATERIALIZED VIEW totals AS SELECT device, count(*) AS n, max(at) AS at FROM readings GROUP BY 1;
     CREATE MATERIALIZED VIEW pumps AS SELECT * FROM devices WHERE kind = 'pump'";
 
@@ -187,14 +186,14 @@ fn comparison_is_solved_for_its_moving_side() {
 #[test]
 fn filter_of_a_small_table_reduces_the_tables_before_it() {
     check(
-        "SELECT level FROM readings r JOIN sites s ON s.id = r.sensor JOIN areas g ON g.id = s.region WHERE name = 'north'",
+        "SELECT level FROM readings r JOIN sites s ON s.id = r.sensor JOIN regions g ON g.id = s.region WHERE name = 'north'",
         |plan| plan.contains("Join Semi keys"),
         &[("'north'", "'north' AND level > 3")],
         &[
             ("name =", "name <>"),
             ("readings", "recent"),
             ("sites s", "devices s (id, region)"),
-            ("areas g", "devices g (id, site, name)"),
+            ("regions g", "devices g (id, site, name)"),
             ("r.sensor", "100 / r.sensor"),
             ("'north'", "'north' AND at > now()"),
         ],
@@ -207,57 +206,22 @@ fn reduction_goes_below_an_anti_join() {
         "SELECT level FROM regions g JOIN readings r ON g.id = r.sensor
          WHERE name = 'north' AND NOT EXISTS (SELECT 1 FROM sites WHERE id = r.device)",
         |plan| plan.split_once("Join Anti").unwrap().1.contains("Join Semi"),
-        &[(
-            "regions g JOIN readings r ON g.id = r.sensor",
-            "sites s JOIN readings r ON s.id = r.sensor JOIN regions g ON g.id = region",
-        )],
+        &[],
         &[("name =", "name <>"), ("sites", "devices")],
     );
 }
 
-/// How many joins the readings pass through.
-fn joins_above_readings(plan: &str) -> usize {
-    let mut depth = usize::MAX;
-    let lines = plan[..plan.find("Table re").unwrap() + 1].lines().rev();
-    let is_parent = |line: &&str| {
-        let indent = line.len() - line.trim_start().len();
-        let is_shallower = indent < depth;
-        depth = depth.min(indent);
-        is_shallower
-    };
-    lines.filter(is_parent).filter(|line| line.contains("Join")).count()
-}
-
+/// Ids repeat in snapshots, among tenants and in lists of members. Another order could then pair far more rows.
 #[test]
-fn dimensions_are_joined_to_each_other_on_their_identifiers() {
+fn a_column_that_is_named_like_a_key_changes_no_order_of_joins() {
+    let is_as_written = |plan: &str| {
+        let tables = ["readings", "sites", "regions"].map(|table| plan.find(&format!("Table {table}")).unwrap());
+        tables.is_sorted() && plan[..tables[0]].matches("Join").count() == 2
+    };
     check(
         "SELECT level, name FROM readings r JOIN sites s ON s.id = r.sensor JOIN regions g ON g.id = s.region",
-        |plan| joins_above_readings(plan) == 1,
-        &[
-            ("s.region", "s.region AND name = 'north'"),
-            ("s.region", "s.region AND g.id < level"),
-            ("JOIN", "LEFT JOIN"),
-            ("JOIN regions", "LEFT JOIN regions"),
-        ],
-        &[
-            ("JOIN regions g ON g.id = s.region", "LEFT JOIN regions g ON g.id = coalesce(s.region, 0)"),
-            ("JOIN regions g ON", "LEFT JOIN regions g ON level > 1 AND"),
-            ("regions", "areas"),
-            ("readings", "recent"),
-            ("s.id =", "s.region ="),
-            ("g.id = s.region", "g.name = s.region::text"),
-            ("g.id = s.region", "g.id = r.device"),
-            ("r.sensor", "100 / r.sensor"),
-        ],
-    );
-}
-
-#[test]
-fn a_filtered_dimension_goes_ahead_of_the_others() {
-    check(
-        "SELECT level, region FROM readings r JOIN sites s ON s.id = r.sensor JOIN regions g ON g.id = r.device WHERE name > 'n'",
-        |plan| plan.find("Table regions").or(plan.find("Table areas")) < plan.find("Table sites"),
+        is_as_written,
+        &[("s.region", "s.region AND g.id < level"), ("JOIN", "LEFT JOIN"), ("s.region", "r.device WHERE name > 'n'")],
         &[],
-        &[("regions", "areas"), ("name > 'n'", "true"), ("s.id =", "s.region ="), ("'n'", "'n' AND region > 3")],
     );
 }
