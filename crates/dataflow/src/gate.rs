@@ -18,7 +18,6 @@ use crate::answer::scan;
 use crate::bag::Placer;
 use crate::circuit::{Port, Role, node_of};
 use crate::run::Run;
-use crate::versions::Versions;
 
 pub enum Gate {
     Logged { is_open: bool },
@@ -77,12 +76,11 @@ impl Run<'_> {
                 };
                 let (mut contents, former) = (rows_of(node_of(&run.circuit.catalog, source)), rows_of(this.node));
                 if !former.is_empty() {
-                    contents = match source {
-                        Source::Late(table) => Versions::of(&run.circuit.catalog.tables[&table])
-                            .expect("only a keyed table's are restored")
-                            .missed(&former, &contents, run.flight.previous_time.unwrap_or(run.flight.time)),
-                        _ => Changes::net(contents.iter().chain(former.iter().map(|(row, count)| (row, -count)))),
-                    };
+                    contents = Changes::net(contents.iter().chain(former.iter().map(|(row, count)| (row, -count))));
+                    if let Source::Late(_) = source {
+                        // A version that has left the history is not retracted.
+                        contents = contents.iter().filter(|(_, count)| *count > 0).collect();
+                    }
                 }
                 contents
                     .batches(&Codec::rows(&this.outputs[0].types))

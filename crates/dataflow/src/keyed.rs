@@ -316,8 +316,14 @@ mod tests {
             let writes: Vec<_> = (0..20).map(write).collect();
             let mut records: Vec<_> = writes.iter().map(|bytes| Record { vnode: Vnode(0), bytes }).collect();
             let (epoch, watermarks) = (Epoch(epoch), &Watermarks::default());
-            let context =
-                Context { epoch, time: Timestamp(0), leaps: &[], tables: state.tables(NodeId(0), epoch), watermarks };
+            let context = Context {
+                epoch,
+                time: Timestamp(0),
+                leaps: &[],
+                kept_versions: &Default::default(),
+                tables: state.tables(NodeId(0), epoch),
+                watermarks,
+            };
             table.receive(&context, &mut records, &mut out).unwrap();
         }
         assert!((1 << 20..=BATCH_BYTES_MAX + (1 << 20)).contains(&out.0), "{} bytes in one batch", out.0);

@@ -1,14 +1,13 @@
 //! The history of a keyed table: for each key, a [version](freshet_plan::version) for each epoch that changed its row.
 //!
-//! A version leaves once it has been superseded for as long as the history is kept. As with a retention, that takes no row out
-//! of a view, so the versions that leave are not emitted.
+//! A version leaves once it has been superseded for as long as the history is kept, and no view can be resumed from a time
+//! before that. As with a retention, that takes no row out of a view, so the versions that leave are not emitted.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_operators::{Context, Deadlines, Emit, Operator, Outbox, OverBudget, Record, Wake};
 use freshet_plan::{Placement, Table, Value, version};
-use freshet_protocol::Timestamp;
+use freshet_protocol::TableId;
 use freshet_rows::{Batch, Changes, Codec, varint, vnode_of};
 use freshet_state::{Index, Key};
 
@@ -20,6 +19,7 @@ const VERSIONS: u8 = 0;
 const SUPERSEDED: u8 = 1;
 
 pub struct Versions {
+    table: TableId,
     kept_for: Duration,
     placer: Placer,
     row_codec: Codec,
@@ -46,11 +46,12 @@ impl<'a> RowChange<'a> {
 
 impl Versions {
     /// `None` unless the table keeps a history.
-    pub fn of(table: &Table) -> Option<Self> {
+    pub fn of(id: TableId, table: &Table) -> Option<Self> {
         let (key, kept_for) = table.key.as_deref().zip(table.history)?;
         let types = Vec::from_iter(table.side_columns().iter().map(|column| column.ty));
         let (head, row) = types.split_at(version::WIDTH);
         Some(Self {
+            table: id,
             kept_for,
             placer: Placer::new(row, Some(key), Placement::BY_HASH),
             row_codec: Codec::rows(row),
@@ -58,38 +59,6 @@ impl Versions {
             codec: Codec::rows(&types),
             superseded: Deadlines::new(SUPERSEDED, 0),
         })
-    }
-
-    /// What a resumed view lacks, if it has had the `former` versions and the history has the `current` ones at this time.
-    ///
-    /// A delete that has come and gone meanwhile is dated just before the history, or the view would match its row for ever.
-    pub fn missed(&self, former: &Changes, current: &Changes, time: Timestamp) -> Changes {
-        let difference = Changes::net(current.iter().chain(former.iter().map(|(bytes, count)| (bytes, -count))));
-        let mut missed = Changes::from_iter(difference.iter().filter(|(_, count)| *count > 0));
-        let mut last_known = BTreeMap::from_iter(self.with_keys(former));
-        let oldest = (time - self.kept_for).0;
-        for (key, bytes) in self.with_keys(current) {
-            if last_known.get(&key).is_some_and(|known| bytes <= *known || self.head(bytes).0 < oldest) {
-                last_known.remove(&key);
-            }
-        }
-        for known in last_known.into_values() {
-            if let (since, true) = self.head(known) {
-                let head = [Value::Int(since.max(oldest - 1)), Value::Int(i64::MAX), Value::Bool(false)];
-                missed.push(&[&self.head_codec.encode_values(&head), self.head_codec.split(known).1].concat(), 1);
-            }
-        }
-        missed
-    }
-
-    /// Each version with its key, in the order of both.
-    fn with_keys<'a>(&self, versions: &'a Changes) -> Vec<(Vec<u8>, &'a [u8])> {
-        let keys = |batch: Batch| Vec::from_iter(self.placer.keys(&batch).iter().map(<[u8]>::to_vec));
-        let rows = Changes::from_iter(versions.iter().map(|(bytes, count)| (self.head_codec.split(bytes).1, count)));
-        let keys = rows.batches(&self.row_codec).flat_map(keys);
-        let mut keyed = Vec::from_iter(keys.zip(versions.iter().map(|(bytes, _)| bytes)));
-        keyed.sort_unstable();
-        keyed
     }
 
     /// Since when a version is in force, and whether it has a row.
@@ -121,7 +90,8 @@ impl Operator for Versions {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut versions, mut superseded) = (context.tables.index(VERSIONS), self.superseded.open(context.tables));
-        let oldest = (context.time - self.kept_for).0;
+        let needed_since = context.kept_versions.0.get(&self.table).unwrap_or(&context.time);
+        let oldest = context.time.ago(self.kept_for, context.leaps).min(*needed_since).0;
         for vnode in self.superseded.due(&superseded, context.epoch, oldest) {
             for (key, _) in self.superseded.take(&mut superseded, vnode, oldest).iter() {
                 self.trim(&mut versions, Key::new(vnode, key), oldest);

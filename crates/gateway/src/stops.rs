@@ -137,8 +137,7 @@ impl Stopped {
         });
         let keeps = |view| {
             let kept = self.kept.iter().find(|kept| kept.views.contains_key(&catalog.origin(view)))?;
-            let tables = catalog.logged_tables(view).into_iter().map(|table| &catalog.tables[&table]);
-            let tables = tables.filter(|table| table.retention.is_some()).map(|table| table.name.clone()).collect();
+            let tables = catalog.forgetful_tables(view).map(|table| catalog.tables[&table].name.clone()).collect();
             Some(Keeps { checkpoint_epoch: kept.state.as_ref().map(|state| public(state.epoch)), tables })
         };
         let views = self.views.into_values().map(|Failure { view, code, message, .. }| Stop {

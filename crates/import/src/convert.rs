@@ -168,6 +168,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     let shown_from = old.recent.front().map_or(0, |sealed| sealed.epoch.0);
     tree.edit("Ledger", |ledger| ledger.add("shown_from", Epoch(shown_from)))?;
     tree.edit("Work", |work| work.add("leaps", EMPTY))?;
+    tree.edit("Work", |work| work.add("kept_versions", freshet_protocol::kept::InputAfter::default()))?;
     // No state of format 2 holds an epoch's number, so what earlier restores have renumbered does not matter.
     tree.edit("Ledger", |ledger| ledger.add("renumbered", EMPTY))?;
     tree.edit("Work", |work| work.add("renumbered_from", NONE))?;
@@ -191,6 +192,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     tree.edit("TableRules", |rules| {
         let id: TableId = rules.get("id")?;
         rules.add("watermark_idle", NONE)?;
+        rules.add("history", NONE)?;
         rules.add("holds_errors", errors.contains(&Relation::Table(id)))
     })?;
     // An epoch that was on trial runs like any other, and its costly views are forked off.

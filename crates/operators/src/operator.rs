@@ -219,6 +219,8 @@ pub struct Context<'a> {
     pub time: Timestamp,
     /// As [`freshet_protocol::work::Work::leaps`].
     pub leaps: &'a [Leap],
+    /// As [`freshet_protocol::work::Work::kept_versions`].
+    pub kept_versions: &'a freshet_protocol::kept::InputAfter,
     /// The node's state. It also knows which vnodes are owned here.
     pub tables: Tables<'a>,
     /// Empty if it is only woken [by input](Wake::OnInput).

@@ -543,19 +543,6 @@ impl Catalog {
         self.sources.keys().copied().filter(|id| is_read(Relation::Table(*id))).collect()
     }
 
-    /// The append-only tables that a materialized view's own plan reads.
-    pub fn logged_tables(&self, view: ViewId) -> BTreeSet<TableId> {
-        let mut unvisited: Vec<&Plan> = self.views[&view].materialized.iter().map(|view| &*view.plan).collect();
-        let mut tables = BTreeSet::new();
-        while let Some(plan) = unvisited.pop() {
-            if let Op::Table(table) | Op::Late(table) = plan.op {
-                tables.extend(self.tables[&table].key.is_none().then_some(table));
-            }
-            unvisited.extend(&plan.inputs);
-        }
-        tables
-    }
-
     /// These views, and all views that read them, directly or indirectly.
     pub fn with_readers(&self, views: &[ViewId]) -> BTreeSet<ViewId> {
         let mut found: BTreeSet<_> = views.iter().copied().collect();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_protocol::{CatalogVersion, Epoch, TableId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Op, Plan};
@@ -21,12 +21,42 @@ pub struct Coverage {
 }
 
 impl Catalog {
+    /// The append-only tables that a plan reads, and the keyed ones whose history it does.
+    pub fn pasts_read_by(&self, plan: &Plan) -> BTreeSet<TableId> {
+        let (mut tables, mut unvisited) = (BTreeSet::new(), vec![plan]);
+        while let Some(plan) = unvisited.pop() {
+            match plan.op {
+                Op::Table(table) if self.tables[&table].key.is_some() => {}
+                Op::Table(table) | Op::Late(table) => _ = tables.insert(table),
+                _ => unvisited.extend(&plan.inputs),
+            }
+        }
+        tables
+    }
+
+    /// Those of them whose past expires, so that a backfill may lack some of what a running view has had.
+    pub fn expiring_pasts(&self, plan: &Plan) -> impl Iterator<Item = TableId> {
+        let expires = |table: &TableId| self.tables[table].retention.or(self.tables[table].history).is_some();
+        self.pasts_read_by(plan).into_iter().filter(expires)
+    }
+
+    /// The tables that make a view [forgetful](freshet_protocol::kept).
+    pub fn forgetful_tables(&self, view: ViewId) -> impl Iterator<Item = TableId> {
+        self.views[&view].materialized.iter().flat_map(|view| self.expiring_pasts(&view.plan))
+    }
+
+    /// The append-only tables that a materialized view's own plan reads.
+    pub fn logged_tables(&self, view: ViewId) -> BTreeSet<TableId> {
+        let tables = self.views[&view].materialized.iter().flat_map(|view| self.pasts_read_by(&view.plan));
+        tables.filter(|table| self.tables[table].key.is_none()).collect()
+    }
+
     /// Whether a backfill that begins with this version gives a relation all the rows that its older readers have had.
     pub fn can_replay(&self, relation: &Op) -> bool {
         let keeps_all = |table| self.tables.get(table).is_none_or(|table| table.retention.is_none());
         match relation {
             Op::Table(table) => keeps_all(table) || self.coverage.whole.contains(table),
-            // Late rows and versions are read from the workers, where they go on expiring during a backfill.
+            // Late rows and versions are read from the workers, and the log does not know whether any have expired.
             Op::Late(table) => keeps_all(table) && self.tables.get(table).is_none_or(|table| table.history.is_none()),
             _ => true,
         }

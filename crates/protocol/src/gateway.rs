@@ -324,6 +324,8 @@ pub struct TableRules {
     pub resumed: CatalogVersion,
     /// Whether its rows are the records that a source could not put into another table.
     pub holds_errors: bool,
+    /// How long the workers keep the former versions of its rows, if they do.
+    pub history: Option<Duration>,
 }
 
 /// Where the batches of one append-only table are.

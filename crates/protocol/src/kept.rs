@@ -1,6 +1,8 @@
 //! What the cluster keeps of a stopped view that its tables could not give back.
 //!
-//! A view is *forgetful* if it reads a table with a retention. At all times, either a team's checkpoint has such a view, or
+//! A view is *forgetful* if it reads a table with a retention, or the history of a keyed one.
+//!
+//! At all times, either a team's checkpoint has such a view, or
 //! the log has a [`Kept`] for it: the last checkpoint that had it, and the input since. `RESUME` copies the view's state out
 //! of that checkpoint, and then feeds it what it has missed.
 
@@ -25,7 +27,7 @@ pub struct Forgetful {
     pub sources: Vec<ViewId>,
     /// The tables that it reads, directly or not, each with the least `since` of the views by which it does.
     pub tables: BTreeMap<TableId, CatalogVersion>,
-    /// The append-only tables that its own plan reads.
+    /// The append-only tables that its own plan reads, and the keyed ones whose history it does.
     pub logged: Vec<TableId>,
 }
 
@@ -57,8 +59,8 @@ pub struct KeptState {
     pub built: CatalogVersion,
 }
 
-/// The input of some append-only tables: for each, that of the epochs after a time. No two epochs have the same time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// The input of some tables: for each, that of the epochs after a time. No two epochs have the same time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputAfter(pub BTreeMap<TableId, Timestamp>);
 
 impl InputAfter {

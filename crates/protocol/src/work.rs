@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::Bundled;
-use crate::kept::Restore;
+use crate::kept::{InputAfter, Restore};
 use crate::results::Failure;
 use crate::{CatalogRef, CatalogVersion, Epoch, Extent, TableId, Timestamp, ViewId};
 
@@ -106,11 +106,13 @@ pub struct Work {
     pub renumbered_from: Option<Epoch>,
     /// The value of `now()`. It increases with each epoch.
     pub time: Timestamp,
-    /// The leaps of that time which a table's retention still reaches back to, the oldest first.
+    /// The leaps of that time which a table's retention or history still reaches back to, the oldest first.
     pub leaps: std::sync::Arc<[crate::Leap]>,
     pub catalog: CatalogRef,
     /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
     pub watermarks: Vec<(TableId, Timestamp)>,
+    /// For each table with a history, a time from which some view may yet be resumed. What was in force since then must stay.
+    pub kept_versions: InputAfter,
     pub inputs: Vec<Input>,
     /// In one worker's share: the [`Work::rows_by_table`] of all shares together, by which few rows are pooled on few workers.
     /// It is empty in the log, and if the rows are costly.

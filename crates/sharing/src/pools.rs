@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Op, Plan, Plans, Purpose, Relation, Replica, TeamPhase, TeamPlan};
+use freshet_plan::{Catalog, Plans, Purpose, Relation, Replica, TeamPhase, TeamPlan};
 use freshet_protocol::gateway::{BuildChange, BuildChanges, TeamRules};
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{Name, TableId, TeamId, ViewId};
@@ -80,18 +80,10 @@ pub fn update_teams(
     Ok((BuildChanges { by_team, end_together: new.is_replan(new.version) }, rules(new)))
 }
 
-/// A table with a retention that the plan reads.
-pub(crate) fn forgetful_table(catalog: &Catalog, plan: &Plan) -> Option<TableId> {
-    match plan.op {
-        Op::Table(table) | Op::Late(table) => catalog.tables[&table].retention.map(|_| table),
-        _ => plan.inputs.iter().find_map(|input| forgetful_table(catalog, input)),
-    }
-}
-
-/// `None` unless the view's own plan reads a table with a retention, and the team serves it. A copy that is only read by
+/// `None` unless the view is forgetful, and the team serves it. A copy that is only read by
 /// other views does not keep the view from counting as stopped.
 fn describe_forgetful(catalog: &Catalog, view: ViewId, team: &TeamId) -> Option<Forgetful> {
-    forgetful_table(catalog, &catalog.views[&view].materialized.as_ref()?.plan)?;
+    catalog.forgetful_tables(view).next()?;
     catalog.serving_replicas(view).iter().find(|replica| replica.team == *team)?;
     let since = |view| catalog.replicas(view).iter().find(|replica| replica.team == *team).map(|replica| replica.since);
     let is_view = |source| if let Relation::View(view) = source { since(view).map(|_| view) } else { None };
@@ -112,7 +104,7 @@ fn describe_forgetful(catalog: &Catalog, view: ViewId, team: &TeamId) -> Option<
         is_left_stopped,
         sources,
         tables,
-        logged: catalog.logged_tables(view).into_iter().collect(),
+        logged: catalog.pasts_read_by(&catalog.views[&view].materialized.as_ref()?.plan).into_iter().collect(),
     })
 }
 

@@ -16,7 +16,7 @@ use freshet_protocol::{Timestamp, ViewId};
 
 use crate::circuit::{Circuit, Edge, Part, prune, split};
 use crate::sources::Context;
-use crate::update::{draft_of, forgets};
+use crate::update::draft_of;
 
 /// A [`Kept`], with the catalog of its checkpoint as that team saw it.
 #[derive(Clone)]
@@ -28,17 +28,16 @@ pub struct Resumable {
 /// The forgetful views that `RESUME` has started again since `old`.
 fn resumed_views<'a>(old: &'a Catalog, new: &'a Catalog) -> impl Iterator<Item = ViewId> {
     new.origins.keys().copied().filter(|id| {
-        let materialized = new.views.get(id).and_then(|view| view.materialized.as_ref());
         let is_fresh = !old.views.contains_key(id) && !new.left_stopped.contains_key(id);
-        is_fresh && materialized.is_some_and(|view| forgets(new, &view.plan))
+        is_fresh && new.views.contains_key(id) && new.forgetful_tables(*id).next().is_some()
     })
 }
 
 /// Whether the log keeps something for a view that is resumed since `old`, and that is not among these.
 pub fn lacks_kept(old: &Catalog, new: &Catalog, resumables: &[Resumable]) -> bool {
     resumed_views(old, new).any(|id| {
-        let was_forgetful = |table| old.tables.get(&table).is_some_and(|table| table.retention.is_some());
-        new.logged_tables(id).into_iter().any(was_forgetful)
+        let was_forgetful = |table| old.tables.get(&table).is_some_and(|it| it.retention.or(it.history).is_some());
+        new.forgetful_tables(id).any(was_forgetful)
             && !resumables.iter().any(|it| it.kept.views.contains_key(&new.origin(id)))
     })
 }

@@ -389,10 +389,3 @@ pub(crate) fn draft_of(catalog: &Catalog, views: &[ViewId], context: &mut Contex
 fn materialized(catalog: &Catalog) -> impl Iterator<Item = (ViewId, &Plan)> {
     catalog.views.iter().filter_map(|(id, view)| Some((*id, &*view.materialized.as_ref()?.plan)))
 }
-
-pub(crate) fn forgets(catalog: &Catalog, plan: &Plan) -> bool {
-    match &plan.op {
-        Op::Table(table) | Op::Late(table) => catalog.tables[table].retention.is_some(),
-        _ => plan.inputs.iter().any(|input| forgets(catalog, input)),
-    }
-}

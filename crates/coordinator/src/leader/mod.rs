@@ -518,6 +518,7 @@ mod tests {
             watermark_idle: None,
             resumed,
             holds_errors: false,
+            history: None,
         };
         ledger.tables.insert(table, Table::new(rules));
         let mut leader = Leader::new(Config::new("c".into(), "host:1".into()), now, ledger, 0);

@@ -108,7 +108,8 @@ impl Ledger {
                 let after = match last {
                     Some((.., checkpoint)) => Some(self.time_of(checkpoint)),
                     None if is_new => {
-                        self.tables.get(&table).and_then(|table| table.expired_at(self.sealed().time, &self.leaps))
+                        let logged = self.tables.get(&table).filter(|table| table.rules.history.is_none());
+                        logged.and_then(|table| table.expired_at(self.sealed().time, &self.leaps))
                     }
                     // Its table has only now been given a retention.
                     None => None,
@@ -139,6 +140,20 @@ impl Ledger {
             };
             self.keep.items.push((kept, Some(checkpoint)));
         }
+    }
+
+    /// As [`Work::kept_versions`](freshet_protocol::work::Work::kept_versions) of the next epoch.
+    pub fn kept_versions(&self) -> InputAfter {
+        let mut versions = InputAfter::default();
+        for (&table, _) in self.tables.iter().filter(|(_, table)| table.rules.history.is_some()) {
+            // Any team's checkpoint may be kept or lent with the next record.
+            self.replicas().for_each(|replica| versions.add(table, self.time_of(replica.checkpoint)));
+            // A build takes the versions after it has copied the state, and a loan may have ended by then.
+            let for_builds = (!self.builds.is_empty()).then_some(&InputAfter::BEGINNING);
+            let kept = self.keep.iter().filter_map(|kept| kept.input.0.get(&table));
+            kept.chain(for_builds).for_each(|after| versions.add(table, *after));
+        }
+        versions
     }
 
     /// A time that divides the epochs up to a team's checkpoint from the later ones.

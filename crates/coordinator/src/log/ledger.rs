@@ -177,9 +177,10 @@ impl Ledger {
     pub fn retains(&self, table: TableId, sealed: Timestamp) -> bool {
         let now = self.builds.values().map(|build| build.time).min().unwrap_or_else(|| self.sealed().time);
         let mut kept = self.keep.iter().map(|kept| &kept.input).chain(self.builds.values().map(|it| &it.resumed_input));
-        self.tables
-            .get(&table)
-            .is_some_and(|it| it.retains(sealed, now, &self.leaps) || kept.any(|it| it.includes(table, sealed)))
+        self.tables.get(&table).is_some_and(|it| {
+            it.retains(sealed, now, &self.leaps)
+                || it.rules.history.is_none() && kept.any(|it| it.includes(table, sealed))
+        })
     }
 
     pub fn apply(&mut self, entry: &Entry) {

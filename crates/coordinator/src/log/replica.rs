@@ -561,6 +561,7 @@ mod tests {
                 watermark_idle: None,
                 resumed,
                 holds_errors: false,
+                history: None,
             };
             it.0.tables.insert(TABLE, Table::new(rules));
             let settings = PoolSettings { backpressure, ..PoolSettings::default() };

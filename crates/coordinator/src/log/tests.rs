@@ -90,6 +90,7 @@ impl Writer {
             watermark_idle: None,
             resumed: built,
             holds_errors: false,
+            history: None,
         };
         let (sequences, newest, resuming) = Default::default();
         let (work, tables) = (Arc::new(work), Some(vec![rules]));
@@ -670,6 +671,30 @@ async fn a_stopped_view_keeps_its_last_checkpoint_and_the_input_since_until_it_i
         it.set_views(Vec::new()).await;
         assert!(it.live_later().await.is_disjoint(&kept));
     }
+}
+
+#[tokio::test]
+async fn versions_are_kept_from_the_checkpoint_of_a_stopped_view_until_it_is_dropped() {
+    let kept_since = |it: &Keeping| {
+        let mut ledger = it.0.ledger.clone();
+        ledger.tables.get_mut(&TABLE).unwrap().rules.history = Some(Duration::ZERO);
+        ledger.kept_versions().0[&TABLE]
+    };
+    let mut it = Keeping::new().await;
+    let extent = it.0.segment(Epoch(1)).await;
+    it.save().await;
+    it.0.append(vec![Record::Seal(it.0.next_seal(extent))]).await.unwrap();
+    let saved = kept_since(&it);
+    it.0.append(vec![Record::Seal(it.0.next_seal(extent))]).await.unwrap();
+    assert!(kept_since(&it) == saved && saved < it.0.ledger.sealed().time);
+    let stopped = vec![Failure::out_of_memory(Keeping::VIEW)];
+    it.record(ReplicaRecord::Members(Members { generation: Generation(1), stopped, ..Members::default() }.into()))
+        .await;
+    it.save().await;
+    assert_eq!(kept_since(&it), saved);
+    it.set_views(Vec::new()).await;
+    it.save().await;
+    assert_eq!(kept_since(&it), it.0.ledger.sealed().time);
 }
 
 #[tokio::test]

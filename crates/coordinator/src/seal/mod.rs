@@ -319,6 +319,7 @@ impl Sealer {
             leaps: leaps(ledger, Leap { to: time, length: leap }),
             catalog,
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark?))).collect(),
+            kept_versions: ledger.kept_versions(),
             quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
             table_rows: Vec::new(),
@@ -542,7 +543,9 @@ fn leaps(ledger: &Ledger, new: Leap) -> Arc<[Leap]> {
     let mut leaps = ledger.leaps.to_vec();
     // A backfill goes by the retention at its own beginning.
     if ledger.builds.is_empty() && !leaps.is_empty() {
-        let expired = ledger.tables.values().filter_map(|table| table.expired_at(ledger.sealed().time, &leaps)).min();
+        let (now, tables) = (ledger.sealed().time, ledger.tables.values());
+        let histories = tables.clone().filter_map(|table| Some(now.ago(table.rules.history?, &leaps)));
+        let expired = tables.filter_map(|table| table.expired_at(now, &leaps)).chain(histories).min();
         leaps.retain(|leap| expired.is_none_or(|expired| expired < leap.to));
         leaps.drain(..leaps.len().saturating_sub(LEAPS_MAX));
     }

@@ -69,6 +69,7 @@ fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
         watermark_idle: None,
         resumed,
         holds_errors: false,
+        history: None,
     };
     bench.define(vec![rules], BuildChange::Keep);
     let sealed = bench.seal(Timestamp(0) + seconds(100));
@@ -127,6 +128,7 @@ fn a_build_that_needs_every_row_is_refused_once_one_has_expired() {
             watermark_idle: None,
             resumed,
             holds_errors: false,
+            history: None,
         };
         bench.define(vec![rules], BuildChange::Keep);
         bench.write(1, key(1), None);
@@ -154,6 +156,7 @@ impl Bench {
             watermark_idle: None,
             resumed,
             holds_errors: false,
+            history: None,
         };
         assert_eq!(bench.define(vec![rules], BuildChange::Keep), Verdict::Applied(Epoch(1)));
         bench
@@ -357,6 +360,7 @@ fn cheap_rows_let_in_costly_ones() {
         watermark_idle: None,
         resumed,
         holds_errors: false,
+        history: None,
     };
     bench.define(vec![rules(cheap), rules(costly)], BuildChange::Keep);
     let mut admission = Admission::new(bench.now, Epoch(1), 0);
@@ -433,6 +437,7 @@ fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
         watermark_idle: None,
         resumed,
         holds_errors: false,
+        history: None,
     };
     bench.define(tables.map(rules).into(), BuildChange::Keep);
     let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };

@@ -119,6 +119,7 @@ impl Shares {
                     .map(|all| all.iter().map(|it| self.own_part(it, Rank(rank))).collect()),
                 ..*step
             }),
+            kept_versions: work.kept_versions.clone(),
             ..*work
         };
         self.deal(&work.inputs, work.epoch.0, reader_rows).into_iter().zip(old).zip(0..).map(share).collect()

@@ -150,7 +150,7 @@ impl Compiler<'_> {
             // A barrier must follow its stage, by which it can say that it has work left.
             self.circuit.stages.push(Operators::default());
         }
-        if let Some(versions) = Versions::of(table) {
+        if let Some(versions) = Versions::of(id, table) {
             let types = Vec::from_iter(table.side_columns().iter().map(|column| column.ty));
             let role = Role::Stateful(Box::new(versions));
             let inputs = [0, 1].map(|index| Port { vertex, index }).into();

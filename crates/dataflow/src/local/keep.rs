@@ -45,7 +45,7 @@ impl Keep {
                 let is_saved =
                     catalog.views[&view].created <= work.ready() && !catalog.left_stopped.contains_key(&view);
                 let is_kept = self.0.iter().any(|item| item.kept.views.contains_key(&origin));
-                let is_forgetful = tables.iter().any(|table| catalog.tables[table].retention.is_some());
+                let is_forgetful = catalog.forgetful_tables(view).next().is_some();
                 if is_forgetful && version.map_or(is_saved, |it| !is_kept && it == catalog.covers_as_of(view)) {
                     self.0.iter_mut().for_each(|item| _ = item.kept.views.remove(&origin));
                     kept.views.insert(origin, view);

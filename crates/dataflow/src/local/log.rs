@@ -150,6 +150,11 @@ impl Log {
         }
     }
 
+    /// From now on, no version leaves the history of any present table.
+    pub fn keep_all_versions(&mut self) {
+        self.catalog.tables.keys().for_each(|table| self.next.kept_versions.add(*table, InputAfter::BEGINNING));
+    }
+
     pub fn seal(&mut self) -> Epoch {
         if self.build.is_none() {
             self.next.built = self.catalog.version;
@@ -160,6 +165,7 @@ impl Log {
         let watermarks = self.watermarks.iter().map(|(table, watermark)| (*table, *watermark)).collect();
         self.next =
             Work { epoch: work.epoch.next(), catalog: work.catalog, built: work.built, watermarks, ..Work::default() };
+        self.next.kept_versions = work.kept_versions.clone();
         self.epochs.push(work);
         self.last()
     }

@@ -244,6 +244,7 @@ impl Local {
     pub fn stop(&mut self, failure: Failure) {
         self.cluster.run(&self.log);
         self.cluster.stop(&self.log, vec![failure]);
+        self.log.keep_all_versions();
     }
 
     /// Has the workers of a [`Local::spilling`] cluster find their disks full from now on.

@@ -50,6 +50,7 @@ pub struct Flight {
     pub have_errors_changed: bool,
     pub time: Timestamp,
     pub leaps: std::sync::Arc<[freshet_protocol::Leap]>,
+    pub kept_versions: freshet_protocol::kept::InputAfter,
     pub previous_time: Option<Timestamp>,
     pub watermarks: Vec<(TableId, Timestamp)>,
     pub watermarks_moved: bool,
@@ -104,6 +105,7 @@ impl Flight {
             time: work.time,
             table_rows: work.table_rows.clone(),
             leaps: work.leaps.clone(),
+            kept_versions: work.kept_versions.clone(),
             watermarks: work.watermarks.clone(),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
             waiting: payload_bytes

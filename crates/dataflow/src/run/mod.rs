@@ -232,7 +232,8 @@ impl<'a> Run<'a> {
                 } else {
                     Watermarks::default()
                 };
-                let context = Context { epoch, time, leaps: &self.flight.leaps.clone(), tables, watermarks };
+                let (leaps, kept_versions) = (&self.flight.leaps.clone(), &self.flight.kept_versions.clone());
+                let context = Context { epoch, time, leaps, kept_versions, tables, watermarks };
                 let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
                 let mut out = Emitter { is_receiving: true, pairing, ..Emitter::new(self, vertex) };
                 let outcome = operator.receive(&context, records, &mut out);

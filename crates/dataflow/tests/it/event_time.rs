@@ -127,33 +127,33 @@ fn each_fact_keeps_the_version_of_its_own_time() {
 }
 
 #[test]
-fn a_deleted_row_stays_deleted_if_it_leaves_the_history_while_the_view_is_stopped() {
-    let mut local = Local::new(2, 0);
-    local.define(
-        "CREATE TABLE rates (currency INT PRIMARY KEY, rate INT) WITH (history = '1 hour');
-         CREATE TABLE pings (currency INT, at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 minute')
-             WITH (retention = '1 day');
-         CREATE MATERIALIZED VIEW priced AS SELECT coalesce(r.rate, -1) FROM pings p
-             LEFT JOIN rates FOR SYSTEM_TIME AS OF p.at r ON r.currency = p.currency",
-    );
-    local.insert("rates", &[[0, 100], [1, 101], [2, 102], [3, 103]]);
-    local.settle();
-    stop(&mut local, "priced");
-    local.pass_time(Duration::from_secs(1));
-    local.send("rates", Delete, &[[0, 0], [1, 0]]);
-    local.insert("rates", &[[2, 202]]);
-    for seconds in [4000, 10] {
-        local.seal();
-        local.pass_time(Duration::from_secs(seconds));
+fn a_view_that_is_stopped_for_longer_than_the_history_misses_no_version() {
+    for options in ["WITH (retention = '1 day')", ""] {
+        let mut local = Local::new(2, 0);
+        local.define(&format!(
+            "CREATE TABLE rates (currency INT PRIMARY KEY, rate INT) WITH (history = '1 hour');
+             CREATE TABLE pings (currency INT, at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 minute') {options};
+             CREATE MATERIALIZED VIEW priced AS SELECT coalesce(r.rate, -1) FROM pings p
+                 LEFT JOIN rates FOR SYSTEM_TIME AS OF p.at r ON r.currency = p.currency"
+        ));
+        let mut expected = Vec::new();
+        // Each round outlasts the history. A rate of -1 deletes the row.
+        for (round, rates) in [[1, 2], [3, 4], [3, 4], [-1, 5], [-1, -1], [-1, 6], [-1, 7]].into_iter().enumerate() {
+            match round {
+                3 => stop(&mut local, "priced"),
+                6 => resume(&mut local, "priced"),
+                _ => {}
+            }
+            for (currency, rate) in (0..).zip(rates) {
+                local.send("rates", if rate < 0 { Delete } else { Insert }, &[[currency, rate]]);
+                local.insert("pings", &[[currency, local.time().0]]);
+                expected.push(vec![rate]);
+            }
+            local.settle();
+            local.pass_time(Duration::from_secs(4000));
+        }
+        assert_eq!(local.select("priced").unwrap(), sorted(expected), "{options}");
     }
-    local.insert("rates", &[[1, 201]]);
-    local.seal();
-    resume(&mut local, "priced");
-    local.settle();
-    let now = local.time().0;
-    local.insert("pings", &[[0, now], [1, now - SECOND], [1, now], [2, now], [3, now]]);
-    local.settle();
-    assert_eq!(local.select("priced").unwrap(), [[-1], [-1], [103], [201], [202]]);
 }
 
 #[test]

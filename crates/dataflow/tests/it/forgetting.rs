@@ -12,6 +12,7 @@ use freshet_protocol::work::Operation::Insert;
 use rand::prelude::*;
 
 use crate::Sql;
+use crate::resumption::{resume, stop};
 
 const SECOND: i64 = 1_000_000;
 const EVENTS_PER_EPOCH: i64 = 300;
@@ -131,5 +132,30 @@ fn forgetting_changes_no_answer_through_faults_and_backfills() {
                 }
             }
         }
+    }
+}
+
+#[test]
+fn a_view_that_has_forgotten_is_resumed_as_if_it_had_never_stopped() {
+    const CLOSED: &str = "SELECT window_end, k, count(*) FROM TUMBLE(e, ts, INTERVAL '5 seconds')
+                          GROUP BY 1, 2 EMIT ON WINDOW CLOSE";
+    for (query, seed) in cases().map(|(_, query)| query).chain([CLOSED]).zip(0..) {
+        let [running, resumed] = [false, true].map(|stops| {
+            let mut local = with_tables(Local::new(2, seed), true);
+            local.define("ALTER TABLE e SET (retention = '1 day'); ALTER TABLE versioned SET (history = '3 seconds')");
+            local.define(&format!("CREATE MATERIALIZED VIEW v AS {query}"));
+            local.settle();
+            for number in 0..24 {
+                match number {
+                    11 if stops => stop(&mut local, "v"),
+                    21 if stops => resume(&mut local, "v"),
+                    _ => {}
+                }
+                run_epoch(&mut local, number, 12, 0.03);
+            }
+            local.settle();
+            local.rows(Source::View(local.view("v"))).unwrap()
+        });
+        assert_eq!(resumed, running, "{query}");
     }
 }

@@ -379,6 +379,7 @@ fn draft(
         watermark_idle: table.watermark.and_then(|watermark| watermark.idle),
         resumed: new.resumed.get(id).copied().unwrap_or_default(),
         holds_errors: crate::late::rejecting_table(&new, *id).is_some(),
+        history: table.history,
     });
     Ok(Some(Draft {
         tables: rules.collect(),

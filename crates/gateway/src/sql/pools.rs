@@ -93,7 +93,7 @@ fn refusal(catalog: &Catalog, reason: Unplannable, ask_for_loan: impl Fn(TeamId)
         }
         Unplannable::WouldLoseRows { view, table, pool } => (
             format!(
-                "the pool \"{pool}\" would have to build \"{}\" again, and \"{}\" has a retention, \
+                "the pool \"{pool}\" would have to build \"{}\" again, and \"{}\" has a retention or a history, \
                  so it may no longer have all the rows that the view covers",
                 name(view),
                 catalog.tables[&table].name

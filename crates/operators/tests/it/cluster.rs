@@ -159,7 +159,14 @@ impl Cluster {
             self.received[rank] += records.len();
             self.output.errors += sent[rank].1;
             let tables = worker.state.tables(NODE, epoch);
-            let context = Context { epoch, time: Timestamp(0), leaps: &[], tables, watermarks: &step.watermarks };
+            let context = Context {
+                epoch,
+                time: Timestamp(0),
+                leaps: &[],
+                kept_versions: &Default::default(),
+                tables,
+                watermarks: &step.watermarks,
+            };
             if let Some(operator) = worker.operator.forgetting() {
                 let horizon = operator.horizon(&step.watermarks);
                 operator.slots().vnodes(tables).into_iter().for_each(|vnode| operator.forget(tables, vnode, &horizon));

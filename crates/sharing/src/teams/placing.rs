@@ -8,7 +8,6 @@ use freshet_protocol::kept::Kept;
 use freshet_protocol::{Name, TeamId, ViewId};
 
 use super::facts::Facts;
-use crate::pools::forgetful_table;
 use crate::{Resumable, Unplannable};
 
 /// For each materialized view, the team that is to serve it in each of its pools.
@@ -92,7 +91,7 @@ pub(crate) fn place_views(old: &Catalog, new: &mut Catalog, loans: &mut Loans) -
                     replicas.push(Replica { team, since: view.created, stored_as: id, purpose });
                     continue;
                 }
-                let forgetful = forgetful_table(new, &materialized.plan);
+                let forgetful = new.expiring_pasts(&materialized.plan).next();
                 if before.iter().any(|replica| replica.team.pool() == team.pool()) {
                     // A loan is read whole, so a copy that is only an input is backfilled if it can be.
                     *is_borrowed |= forgetful.is_some() || purpose == Purpose::Serving;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Definition, FormerName, Op, Plan, Relation, View};
+use freshet_plan::{Definition, FormerName, Plan, Relation, View};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{TableId, ViewId};
 
@@ -101,10 +101,12 @@ impl Definer<'_> {
             self.carry_over(id, bound.reads);
             return Ok(());
         }
-        if let Some(table) = forgetful.filter(|_| self.is_from_before(id)) {
+        if let Some(table) = forgetful.filter(|it| self.is_from_before(id) && !self.has_no_facts_for(&bound.reads, *it))
+        {
+            let limit = if self.catalog.tables[&table].history.is_some() { "history" } else { "retention" };
             let (view, table) = (&old.name, &self.catalog.tables[&table].name);
             return Err(Condition::NOT_IN_PREREQUISITE_STATE
-                .error(format!("view \"{view}\" would be built again, and would lose the rows that are past the retention of \"{table}\""))
+                .error(format!("view \"{view}\" would be built again, and would lose the rows that are past the {limit} of \"{table}\""))
                 .hint("If it may lose them, drop it and create it again in the same request. DELETE empties a keyed table without building anything."));
         }
         let mut materialized = old.materialized.clone();
@@ -153,15 +155,17 @@ impl Definer<'_> {
         view.0 < self.first_id || self.successors.contains(&view) || self.renewed.contains(&view)
     }
 
-    /// A table with a retention that the plan reads, unless these statements have created or truncated it. Backfilling
-    /// from such a table would miss its expired rows.
+    /// A table with a retention or a history that the plan reads, unless these statements have created or truncated it.
+    /// Backfilling from such a table would miss its expired rows.
     pub(super) fn forgetful_table(&self, plan: &Plan) -> Option<TableId> {
-        match plan.op {
-            Op::Table(id) | Op::Late(id) => {
-                (id.0 < self.first_id && self.catalog.tables[&id].retention.is_some()).then_some(id)
-            }
-            _ => plan.inputs.iter().find_map(|input| self.forgetful_table(input)),
-        }
+        self.catalog.expiring_pasts(plan).find(|table| table.0 < self.first_id)
+    }
+
+    /// Whether all that a view reads beside this history has been truncated, so that it has no match to lose.
+    fn has_no_facts_for(&self, reads: &[Relation], history: TableId) -> bool {
+        let is_spared = |table: &TableId| table.0 >= self.first_id || *table == history;
+        self.catalog.tables[&history].history.is_some()
+            && reads.iter().all(|read| matches!(read, Relation::Table(table) if is_spared(table)))
     }
 
     /// Lets live queries that read `old` by an earlier name go on with its successor.

@@ -309,7 +309,8 @@ impl<'a> Reader<'a> {
         let spaces = (column..table.columns.len()).find(|at| table.spelled_by(*at) == Some(column)).unwrap_or(column);
         // If the table lacks the row, the column becomes NULL. See `Catalog::never_null`.
         let must_not_be_null = self.source.envelope == Envelope::None && table.required.contains(&column);
-        if is_key || spaces >= 64 || table.key.is_none() || must_not_be_null {
+        // The row that has the value may have expired.
+        if is_key || spaces >= 64 || table.key.is_none() || must_not_be_null || table.expiry.is_some() {
             return Err("its value is unavailable; set the table's REPLICA IDENTITY to FULL".to_owned());
         }
         Ok(1 << column | 1 << spaces)

@@ -163,6 +163,13 @@ fn field_in_mixed_case_is_dropped() {
 }
 
 #[test]
+fn an_update_that_needs_the_old_row_is_rejected_if_rows_expire() {
+    let update = format!(r#"{{"op": "u", "after": {{"id": 1, "name": "{UNAVAILABLE}", "at": null}}}}"#);
+    let options = format!("{EVENTS}, ttl_expiration_expression = 'at'");
+    check(Fed::new("id INT PRIMARY KEY, name TEXT, at TIMESTAMPTZ", &options).values(&[&update]), &["! unavailable"]);
+}
+
+#[test]
 fn flattened_delete_keeps_row() {
     let deleted = r#"{"id": 1, "name": null, "__deleted": "true"}"#;
     let unchanged = format!(r#"{{"id": 1, "name": "{UNAVAILABLE}"}}"#);
