@@ -37,6 +37,9 @@ pub struct History {
     pub costly: Option<(TeamId, ViewId)>,
     /// How many backups were finished and checked.
     pub backups: usize,
+    /// Whether a backfill has read a bundle, and whether a gateway has heard of a rest.
+    pub has_read_bundle: bool,
+    pub has_rested: bool,
     /// The fragile table's rows that were acknowledged. Its batches are not among the others: their producer judges them.
     pub fragile_rows: u64,
     /// How often that producer found the table stopped.

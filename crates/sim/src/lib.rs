@@ -51,6 +51,8 @@ pub struct Outcome {
     /// Snapshots and deltas that were compared with a batch computation.
     pub readings: usize,
     pub backups: usize,
+    pub has_read_bundle: bool,
+    pub has_rested: bool,
     /// Among the rebalances that the last status listed.
     pub skew_moves: usize,
     /// How many views were stopped for running away, and how often a client found a table stopped.
@@ -250,6 +252,8 @@ fn simulate(
             batches,
             readings,
             backups: history.backups,
+            has_read_bundle: history.has_read_bundle,
+            has_rested: history.has_rested,
             skew_moves: status.rebalances.iter().filter(|rebalance| rebalance.cause == Cause::Skew).count(),
             stops: (history.failures.values().filter(is_runaway).count(), history.table_stops),
             digest,

@@ -264,6 +264,7 @@ impl Engine for Model {
             "epoch {epoch} must wait for the earlier"
         );
         assert_eq!(slices.len(), work.all_inputs().count());
+        self.recorder.history().has_read_bundle |= work.all_inputs().any(|input| input.slice.bundled.is_some());
         let (work, slices) = unbundle(work, &slices);
         let work = &work;
         self.recorder.history().saw(self.pool, work, self.catalog.as_ref().expect("the catalog is set first"), &slices);

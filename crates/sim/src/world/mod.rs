@@ -203,7 +203,7 @@ impl World {
                     if self.scenario.real_engine {
                         return node.map(drop).boxed().instrument(span);
                     }
-                    let node = join(node, consent_to_rest(uplink.clone()));
+                    let node = join(node, consent_to_rest(uplink.clone(), self.recorder.clone()));
                     join(node, clients::read(host, uplink, pools, self.recorder.clone(), dice)).map(drop).boxed()
                 }
             };
@@ -235,8 +235,10 @@ impl World {
 }
 
 /// No view of the model reads the time.
-async fn consent_to_rest(uplink: Uplink) {
+async fn consent_to_rest(uplink: Uplink, recorder: Recorder) {
     loop {
+        let newest = uplink.cluster().newest();
+        recorder.history().has_rested |= newest.is_some_and(|it| uplink.cluster().current_until(&it) > it.time);
         uplink.consent_to_rest(true);
         tokio::time::sleep(std::time::Duration::from_millis(500)).await;
     }

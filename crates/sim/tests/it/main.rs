@@ -25,7 +25,16 @@ fn is_timely(drill: Drill, seed: u64) -> Result<(), String> {
 
 #[test]
 fn every_promise_holds_through_faults() {
-    assert_all_pass(0..300, |seed| run(seed, None));
+    let [merges, rests] = [0, 0].map(AtomicUsize::new);
+    assert_all_pass(0..300, |seed| {
+        run(seed, None).inspect(|outcome| {
+            merges.fetch_add(outcome.has_read_bundle.into(), Relaxed);
+            rests.fetch_add(outcome.has_rested.into(), Relaxed);
+        })
+    });
+    let [merges, rests] = [merges, rests].map(AtomicUsize::into_inner);
+    eprintln!("{merges} seeds read a bundle, and {rests} rest");
+    assert!(merges >= 10 && rests >= 10, "there are too few to test anything");
 }
 
 #[test]

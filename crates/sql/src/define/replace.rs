@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Definition, FormerName, Plan, Relation, View};
+use freshet_plan::{Definition, FormerName, JoinKind, Op, Plan, Relation, View};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{TableId, ViewId};
 
@@ -101,8 +101,8 @@ impl Definer<'_> {
             self.carry_over(id, bound.reads);
             return Ok(());
         }
-        if let Some(table) = forgetful.filter(|it| self.is_from_before(id) && !self.has_no_facts_for(&bound.reads, *it))
-        {
+        let at_stake = bound.optimized.as_ref().and_then(|optimized| self.table_at_stake(&optimized.plan));
+        if let Some(table) = at_stake.filter(|_| self.is_from_before(id)) {
             let limit = if self.catalog.tables[&table].history.is_some() { "history" } else { "retention" };
             let (view, table) = (&old.name, &self.catalog.tables[&table].name);
             return Err(Condition::NOT_IN_PREREQUISITE_STATE
@@ -161,11 +161,27 @@ impl Definer<'_> {
         self.catalog.expiring_pasts(plan).find(|table| table.0 < self.first_id)
     }
 
-    /// Whether all that a view reads beside this history has been truncated, so that it has no match to lose.
-    fn has_no_facts_for(&self, reads: &[Relation], history: TableId) -> bool {
-        let is_spared = |table: &TableId| table.0 >= self.first_id || *table == history;
-        self.catalog.tables[&history].history.is_some()
-            && reads.iter().all(|read| matches!(read, Relation::Table(table) if is_spared(table)))
+    /// As [`Self::forgetful_table`], but a history does not count where only the rows of a new table are matched with it.
+    fn table_at_stake(&self, plan: &Plan) -> Option<TableId> {
+        match (&plan.op, &plan.inputs[..]) {
+            (_, []) => self.forgetful_table(plan),
+            (Op::AsOf(_), [facts, right]) if self.is_emptied(facts) => self.table_at_stake(facts).or_else(|| {
+                let mut tables = self.catalog.expiring_pasts(right);
+                tables.find(|table| table.0 < self.first_id && self.catalog.tables[table].history.is_none())
+            }),
+            (_, inputs) => inputs.iter().find_map(|input| self.table_at_stake(input)),
+        }
+    }
+
+    /// Whether each of its rows needs one of a table that these statements have created or truncated.
+    fn is_emptied(&self, plan: &Plan) -> bool {
+        match &plan.op {
+            Op::Table(table) => table.0 >= self.first_id,
+            Op::Join(join) if join.kind == JoinKind::Inner => plan.inputs.iter().any(|input| self.is_emptied(input)),
+            Op::Join(join) if join.kind != JoinKind::Full => self.is_emptied(&plan.inputs[0]),
+            Op::AsOf(_) => self.is_emptied(&plan.inputs[0]),
+            _ => !plan.inputs.is_empty() && plan.inputs.iter().all(|input| self.is_emptied(input)),
+        }
     }
 
     /// Lets live queries that read `old` by an earlier name go on with its successor.
