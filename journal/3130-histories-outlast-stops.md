@@ -28,6 +28,7 @@ Each is a single run on real processes.
 - **Clocks.** A history ignored leaps of the clock, unlike a retention. It now goes by the same rule.
 - **Bundles.** Sums over 6,000 batches of one row were right through an import, a stop, a new leader, a restore, and retentions that were set and changed afterwards.
 - **Rests.** With both coordinators frozen for 8 s, subscribers saw a lag of 7.9 s. With PostgreSQL stopped for 15 s, `source_lag_ms` reached 14.6 s. Workers joined, drained, froze and died in a rest, and a transaction and subscribers sat through it.
+  Reading the code showed that a leader vouched for the time at which its last write was answered. It now takes the time at which that began. We did not reproduce a stale row from this.
 - **The simulator** did not check that it ever merges or rests. Its test now counts both. Only its model engine rests.
 
 ## Open questions

@@ -348,7 +348,7 @@ impl Leader {
     }
 
     pub fn committed(&mut self, now: Instant, entry: &Entry) {
-        self.committed = now;
+        (self.committed, self.rest.unrivalled) = (now, self.proposed);
         self.cut_off.entry_took = now - self.proposed;
         note(&mut self.timings.log_ms, now - self.proposed);
         self.ledger.apply(entry);

@@ -23,6 +23,8 @@ pub struct Rest {
     /// When there was last a reason to be awake.
     disturbed: Instant,
     pub is_resting: bool,
+    /// When the last request began that showed the log to have no successor. Its reply may have taken any time.
+    pub unrivalled: Instant,
     /// The gateways that know of nothing that changes with the time.
     pub consenting: BTreeSet<Peer>,
     pub standbys: BTreeSet<Peer>,
@@ -30,7 +32,13 @@ pub struct Rest {
 
 impl Rest {
     pub fn new(now: Instant) -> Rest {
-        Rest { disturbed: now, is_resting: false, consenting: BTreeSet::new(), standbys: BTreeSet::new() }
+        Rest {
+            disturbed: now,
+            is_resting: false,
+            unrivalled: now,
+            consenting: BTreeSet::new(),
+            standbys: BTreeSet::new(),
+        }
     }
 
     pub fn disturb(&mut self, now: Instant) {
@@ -69,7 +77,7 @@ impl Leader {
         };
         self.rest.is_resting = time.since(sealed.time) < self.config.rest_after * UPKEEP_FACTOR;
         if self.is_resting() {
-            self.notify_all(&Notice::Resting(sealed.epoch, time - (now - self.committed)));
+            self.notify_all(&Notice::Resting(sealed.epoch, time - (now - self.rest.unrivalled)));
             let pulse = |peer: &Peer| (peer.clone(), Message::Resting(self.ledger.next_entry));
             self.outbox.extend(self.rest.standbys.iter().map(pulse));
         }
@@ -94,6 +102,7 @@ impl Leader {
     pub fn watched(&mut self, now: Instant, as_of: Instant) {
         if self.proposed <= self.committed && self.is_sure(now) {
             self.committed = self.committed.max(as_of);
+            self.rest.unrivalled = self.rest.unrivalled.max(as_of);
         }
     }
 }

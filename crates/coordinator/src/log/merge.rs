@@ -90,8 +90,10 @@ impl Ledger {
     }
 
     fn fit_one_page(&self, pages: &[PageRef]) -> bool {
-        let tables = pages.iter().flat_map(|page| &page.rows).filter_map(|(table, _)| self.tables.get(table));
-        let spans = tables.filter_map(|table| Some(table.rules.retention? / SPANS_IN_RETENTION));
+        let tables = pages.iter().flat_map(|page| page.rows.iter().map(|(table, _)| (*table, page.time)));
+        // Rows that have expired are left out, so they must not keep those of other tables from being merged.
+        let retained = tables.filter(|(table, time)| self.retains(*table, *time));
+        let spans = retained.filter_map(|(table, _)| Some(self.tables[&table].rules.retention? / SPANS_IN_RETENTION));
         pages.iter().map(|page| page.census.slices).sum::<u64>() <= SLICES_MAX
             && pages.iter().map(|page| page.census.small_bytes).sum::<u64>() <= SMALL_BYTES_MAX
             && pages[pages.len() - 1].time <= pages[0].first_time + spans.fold(SPAN_MAX, Duration::min)

@@ -104,3 +104,19 @@ async fn a_retention_that_is_set_later_ends_within_a_bundle_and_frees_it() {
     assert!(!collector.live(&writer.ledger).await.unwrap().contains(&bundles));
     assert_eq!(writer.ledger.pages_to_merge(&BTreeSet::new()), None, "rows that expire so soon are left alone");
 }
+
+#[tokio::test]
+async fn a_table_with_a_short_retention_holds_up_a_merge_only_until_its_rows_expire() {
+    let mut writer = Writer::over(in_memory()).await;
+    for _ in 0..20 {
+        writer.numbered_page(1).await;
+    }
+    let (mut ledger, brief) = (writer.ledger, TableId(99));
+    ledger.pages.iter_mut().for_each(|page| page.rows.push((brief, 1)));
+    for (seconds, merges) in [(30, false), (5, true)] {
+        let mut table = ledger.tables[&TABLE].clone();
+        table.rules.retention = Some(Duration::from_secs(seconds));
+        ledger.tables.insert(brief, table);
+        assert_eq!(ledger.pages_to_merge(&BTreeSet::new()).is_some(), merges);
+    }
+}
