@@ -29,7 +29,8 @@ Each is a single run on real processes.
 - **Bundles.** Sums over 6,000 batches of one row were right through an import, a stop, a new leader, a restore, and retentions that were set and changed afterwards.
 - **Rests.** With both coordinators frozen for 8 s, subscribers saw a lag of 7.9 s. With PostgreSQL stopped for 15 s, `source_lag_ms` reached 14.6 s. Workers joined, drained, froze and died in a rest, and a transaction and subscribers sat through it.
   Reading the code showed that a leader vouched for the time at which its last write was answered. It now takes the time at which that began. We did not reproduce a stale row from this.
-- **The simulator** did not check that it ever merges or rests. Its test now counts both. Only its model engine rests.
+- **The simulator** rested in 202 of 300 seeds, but never read a bundle. A page that had ever held a row of a table with a short retention was never merged with another, which would happen to a real cluster too.
+  Such a table now counts only until those rows expire, and 111 of the seeds read a bundle. The test counts both. Only the model engine rests.
 
 ## Open questions
 - A cluster with a sink never rests, since the sink renews its lease in the log twice a second.
