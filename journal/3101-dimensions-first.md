@@ -1,5 +1,7 @@
 # 3101: Dimensions without declared keys are joined to each other first
 
+**This rule was withdrawn.** [3111](3111-a-review-of-the-general-operators.md) has views that it made hundreds of times dearer.
+
 ## Problem
 People write `sales JOIN shops JOIN cities JOIN countries`, so every sale is shuffled and stored three times. [2882](2882-reducing-joins-without-statistics.md) kept that order, since another could be many-to-many, and added semi joins.
 Those help only where there is a filter `column = constant`, and they made families of views up to 35% dearer.
