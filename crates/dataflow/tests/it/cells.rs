@@ -91,6 +91,11 @@ fn write_some(local: &mut Local, seed: u64, round: i64) {
         row
     };
     local.write(local.table("pings"), Insert, &Vec::from_iter((0..60).map(ping)));
+    if local.catalog().tables[&local.table("pings")].key.is_some() && rng.random_bool(0.3) {
+        let ids = (0..900).step_by(rng.random_range(1..9));
+        let key = |id| Vec::from_iter([Value::Int(id)].into_iter().chain(std::iter::repeat_n(Value::Null, 5)));
+        local.write(local.table("pings"), Delete, &Vec::from_iter(ids.map(key)));
+    }
 }
 
 /// Under [`Strategy::AlwaysKernel`] nearly every key becomes heavy, and cells are dropped at random.
@@ -99,7 +104,8 @@ fn cells_change_no_answer() {
     let seeds = std::env::var("FRESHET_CELL_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let tested = if seed % 4 < 2 { Local::new(2, seed) } else { Local::new(2, seed).in_tiny_steps() };
+        let tested = if seed % 5 == 4 { Local::spilling(2, seed) } else { Local::new(2, seed) };
+        let tested = if seed % 4 < 2 { tested } else { tested.in_tiny_steps() };
         let mut both =
             [with_strategy(tested, Strategy::AlwaysKernel), with_strategy(Local::new(1, 0), Strategy::NeverKernel)];
         let (queries, key) =
@@ -186,5 +192,27 @@ fn a_busy_key_is_replayed_once_and_its_later_edits_move_only_cells() {
             "{key}{retention}: {costs:?}"
         );
         assert_eq!(local.select("v0").unwrap(), [[4, 4, 60_000 * 59_999 / 2]]);
+    }
+}
+
+#[test]
+fn only_a_replay_that_holds_up_its_epoch_gives_many_readers_cells_at_once() {
+    for (facts, expected) in [(40_000, [true, true, false]), (140_000, [true, false, false])] {
+        let mut local = Local::new(1, 0);
+        local.define(&format!("{TABLES}; CREATE TABLE pings (zone INT, rider INT, x INT)"));
+        let view =
+            |by| format!("CREATE MATERIALIZED VIEW v{by} AS SELECT z.a, count(*) FROM {JOINS} GROUP BY 1, x % {by};");
+        local.define(&String::from_iter((2..14).map(view)));
+        local.insert("zones", &[[0, 0, 0]]);
+        local.settle();
+        local.insert("pings", &Vec::from_iter((0..facts).map(|x| [0, 0, x])));
+        local.settle();
+        let replays = [1, 2, 3].map(|a| {
+            let before = kernel_rows(&mut local);
+            local.insert("zones", &[[0, 0, a]]);
+            local.settle();
+            kernel_rows(&mut local) - before >= facts as u64
+        });
+        assert_eq!(replays, expected, "{facts} facts");
     }
 }

@@ -57,8 +57,9 @@ pub struct Cells {
     first: Option<Step>,
     step: Step,
     oldest: Step,
-    /// The facts that have come and that the readers have not paid for yet.
+    /// The facts that have come and that the readers have not paid for yet, and those that they have.
     new_facts: i64,
+    charged_facts: i64,
     /// The most that the facts of any one chunk have taken on average.
     pub fact_bytes: usize,
     /// How much memory they may take.
@@ -124,6 +125,7 @@ impl Cells {
             step,
             oldest: step,
             new_facts: 0,
+            charged_facts: 0,
             fact_bytes: 0,
             bytes_max: 0,
         }

@@ -1,7 +1,8 @@
 //! Decides which keys become heavy for which readers, and has the replays of heavy keys keep their cells right.
 //!
 //! It needs no statistics. A reader earns *credit* on a path from the replays that cells spare it or would, and pays for each
-//! new fact. While it has enough, each busy key becomes heavy for it in the next replay that is due anyway.
+//! new fact. While it has enough to add all facts so far to cells, each busy key becomes heavy for it in the next replay that is
+//! due anyway. So cells are made only once they would have paid for themselves, unless a single replay holds up its epoch.
 
 use foldhash::HashMap;
 
@@ -18,6 +19,8 @@ const BUSY_FACTS_MIN: i64 = 64;
 /// Credit counts additions of a fact to one reader's cells. Replaying a fact costs about as much as so many of those.
 pub const REPLAY_COST: i64 = 8;
 const CREDIT_MIN: i64 = 16 * 1024;
+/// Replaying so many facts of one key takes about a tenth of a second. [`CREDIT_MIN`] is then enough.
+const STALLING_FACTS_MIN: i64 = 128 * 1024;
 
 /// Divides the cost of replaying so many facts among the readers for which that is done.
 pub fn credit(readers: &mut [Reader], path: usize, concerned: &Readers, facts: i64) {
@@ -30,6 +33,7 @@ impl Cells {
     pub(super) fn charge(&mut self) {
         if self.new_facts >= CREDIT_MIN / 16 && !self.is_fickle {
             let cost = std::mem::take(&mut self.new_facts);
+            self.charged_facts += cost;
             let credits = self.readers.iter_mut().flat_map(|reader| &mut reader.credit);
             credits.for_each(|credit| *credit -= cost.min(*credit).max(0));
         }
@@ -50,9 +54,11 @@ impl Cells {
         shares: &mut [ShareId],
         concerns: &Concerns,
     ) {
-        let (facts_min, credit_min) = if self.is_fickle { (2, 1) } else { (BUSY_FACTS_MIN, CREDIT_MIN) };
         let (mut of_key, replayed) = (HashMap::<&[u8], i64>::default(), (0..edits.len()).filter(|at| facts[*at] > 0));
         replayed.clone().for_each(|at| *of_key.entry(edits[at].key).or_default() += facts[at]);
+        let stalls = of_key.values().any(|facts| *facts >= STALLING_FACTS_MIN);
+        let price = if stalls { CREDIT_MIN } else { CREDIT_MIN.max(self.charged_facts) };
+        let (facts_min, credit_min) = if self.is_fickle { (2, 1) } else { (BUSY_FACTS_MIN, price) };
         let is_busy = |at: &usize| of_key[edits[*at].key] >= facts_min || self.heavy[path].key(edits[*at].key) != 0;
         let busy = Vec::from_iter(replayed.filter(is_busy));
         busy.iter().for_each(|edit| credit(&mut self.readers, path, &concerns.of_values(*edit), facts[*edit]));
