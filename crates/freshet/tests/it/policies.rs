@@ -105,6 +105,39 @@ async fn hidden_rows_do_not_make_the_scan_of_a_live_query_too_costly() {
     }
 }
 
+/// The queries are bound under the old policy, and most get their turns only once the new one is in force.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_a_new_policy_overtakes_is_answered_even_without_a_leader() {
+    let coordinator_flags = vec!["--failure-timeout=600s".into()];
+    let (_directory, mut cluster) =
+        cluster(|layout| Layout { workers: 1, gateways: 1, coordinators: 1, coordinator_flags, ..layout }).await;
+    let (client, http) = (cluster.client(), reqwest::Client::new());
+    client.sql("CREATE TABLE t (id INT PRIMARY KEY); CREATE POLICY one ON t USING (id = 1)").await.unwrap();
+    let post = |path: &str| http.post(client.gateways()[0].join(path).unwrap());
+    let create = post("/v1/tokens").body(json!({"name": "reader", "subscribe": ["t"]}).to_string());
+    let token = reply_to(create.header("content-type", "application/json")).await;
+    let write = || {
+        reply_to(
+            post("/v1/tables/t/rows").header("content-type", "application/x-ndjson").body("{\"id\":1}\n{\"id\":2}"),
+        )
+    };
+
+    cluster.pause("w1").unwrap();
+    let path = format!("/v1/sql?min_epoch={}", write().await["epoch"]);
+    let query = "SELECT max(id + 0 * i) FROM t, generate_series(1, 300000) AS s(i)";
+    let ask = |_| tokio::spawn(reply_to(post(&path).bearer_auth(token["token"].as_str().unwrap()).body(query)));
+    let replies = Vec::from_iter((0..48).map(ask));
+    write().await;
+    let changed = client.sql("ALTER POLICY one ON t USING (id = 2)").await.unwrap().epoch;
+    write().await;
+    cluster.kill("c1").unwrap();
+    cluster.resume("w1").unwrap();
+    for reply in replies {
+        let reply = reply.await.unwrap();
+        assert_eq!(reply["rows"], json!([[if reply["epoch"].as_u64() < Some(changed) { 1 } else { 2 }]]), "{reply}");
+    }
+}
+
 async fn reply_to(request: reqwest::RequestBuilder) -> Value {
     serde_json::from_slice(&request.send().await.unwrap().bytes().await.unwrap()).unwrap()
 }

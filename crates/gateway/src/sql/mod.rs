@@ -243,7 +243,9 @@ impl Session {
 
     /// A newer catalog in which a statement that has failed may succeed.
     async fn newer_schema(&self, tried: &Schema) -> Option<Schema> {
-        let newest = self.gateway.delivery.catalogs().certain().await.ok()?;
+        let catalogs = self.gateway.delivery.catalogs();
+        // Without a leader, the gateway may still have the catalog that made the statement fail.
+        let newest = catalogs.certain().await.unwrap_or_else(|_| catalogs.held());
         (self.transaction.ddl.is_none() && newest.catalog.version > tried.stored.catalog.version).then(|| newest.into())
     }
 
