@@ -16,6 +16,7 @@ use std::time::Duration;
 use freshet_plan::{Catalog, Relation, Stops, Type, Value};
 use freshet_protocol::gateway::{Sealed, Sequence, TableRules, Verdict, Write};
 use freshet_protocol::results::Source;
+use freshet_protocol::status::TeamStatus;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogRef, Epoch, TableId, TeamId, ViewId};
 use freshet_rows::{Changes, Codec, array_of, encode_slice};
@@ -32,7 +33,7 @@ pub use self::teams::{Regrouped, split_and_merge};
 use crate::world::{Dice, World};
 
 const PATIENCE: Duration = Duration::from_secs(5);
-const LAG_MS_MAX: u64 = 10_000;
+const LAG_MS_MAX: u64 = 1000;
 const PORTS: i64 = 12;
 
 const TABLES: &str =
@@ -236,7 +237,9 @@ impl Client<'_> {
 
     async fn write(&mut self) {
         // A pool without backpressure takes any number of batches, and would never catch up with a client that outruns it.
-        if self.world.status().is_some_and(|status| status.teams.iter().any(|team| team.lag_ms > LAG_MS_MAX)) {
+        // So the client keeps its pace, but only after the faults. Until then the backlog grows unchecked.
+        let is_outrun = |team: &TeamStatus| !team.backpressure && !team.name.is_fork() && team.lag_ms > LAG_MS_MAX;
+        if !self.world.is_stormy() && self.world.status().is_some_and(|status| status.teams.iter().any(is_outrun)) {
             sleep(Duration::from_secs(2)).await;
         }
         let (name, operation) = self.dice.pick(&[
