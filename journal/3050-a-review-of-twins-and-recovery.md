@@ -31,7 +31,7 @@ We took the last, and only for teams without backpressure that are no forks. The
 - **Both twins give the same rows where SQL leaves them open.** We ran 70 views over a keyed table and one with a retention. They had ties in `LIMIT`, `DISTINCT ON` and window functions, sums and variances of floats, unordered `string_agg`, errors, and equal values that print differently, such as `-0`, `1.00` and `24 hours`.
   Subscribers, resumers, new snapshots and live queries on two gateways were compared with each other at each epoch, over 600,000 times in nine runs, with no difference. No independent oracle was used for that. Eight runs killed or froze workers, whole sides and coordinators, also during DDL. One was in a named pool, and in two a view was forked off because half of the workers had a low CPU limit.
 - **Ten of twelve scenarios of the promise check passed with forced twins:** `restore`, `mayhem`, `migrations`, `snapshots`, `large_snapshots`, `large_deltas`, `errors`, `sinks`, `retention` and `transactions`. `policies` found the 404. `resumed` waited in vain for spinning views to be stopped, which were only forked off.
-- With twins, 60 new seeds of `--forks` passed, and 59 of 60 of `--teams`. `1000002020 --forks` passes too, in the scenario whose load now ebbs after the faults.
+- With twins, 60 new seeds of `--forks` passed, and 59 of 60 of `--teams`. With the new client, so did 40 more of `--teams`, 100 of `--mixed`, 30 of `--stops`, 16 of `--changes` and 9 of `--sinks`. `1000002020 --forks` passes too, in the scenario whose load now ebbs after the faults.
 - Reading the changes to netting, flushes, loading and the late merge of recent changes showed no lost state. In 600 random joins and leaves, in which places changed hands, each moved only its own vnodes, within the promised share.
 
 ## The time of the tests
