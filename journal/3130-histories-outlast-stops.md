@@ -21,13 +21,13 @@ At first that included truncating its own table of facts, which loses nothing. T
 ## What else we tried
 Each is a single run on real processes.
 
-- **Forgetting.** Three runs had about 50 views each, over a stream with late, early and NULL times. They met forks, stops, backfills, `TRUNCATE`, replacement, restores, new watermarks, `idle`, and killed workers and leaders. One began on a store of `ee39a249`.
+- **Forgetting.** Four runs had about 50 views each, over a stream with late, early and NULL times. They met forks, stops, backfills, `TRUNCATE`, replacement, restores, new watermarks, `idle`, and killed workers and leaders. One began on a store of `ee39a249`.
   Each view was compared with its own query as a `SELECT`, which forgets nothing. Views over a history of zero seconds were compared with a second table that kept a day. All agreed, but for ties.
 - **Ties.** Of two rows with one time, an `ASOF JOIN` took one in a view and the other in a `SELECT` that had the join twice, since that prunes fewer columns. The manual had promised more, and was corrected.
 - **Expiry beside sources.** An update from Debezium that left out a large value would have given an expired row NULL there. It is now rejected. PostgreSQL's causes a new copy, and the row is right.
 - **Clocks.** A history ignored leaps of the clock, unlike a retention. It now goes by the same rule.
 - **Bundles.** Sums over 6,000 batches of one row were right through an import, a stop, a new leader, a restore, and retentions that were set and changed afterwards.
-- **Rests.** With both coordinators frozen for 8 s, subscribers saw a lag of 7.9 s. With PostgreSQL stopped for 15 s, `source_lag_ms` reached 14.6 s. Workers joined, drained, froze and died in a rest, and a transaction and subscribers sat through it.
+- **Rests.** With both coordinators frozen for 8 s, subscribers saw a lag of 7.9 s. With PostgreSQL stopped for 15 s, `source_lag_ms` reached 14.6 s. Workers joined, drained, froze and died in a rest, and a transaction sat through one. A subscriber sat through one of 12 minutes, with a lag of under 0.8 s.
   Reading the code showed that a leader vouched for the time at which its last write was answered. It now takes the time at which that began. We did not reproduce a stale row from this.
 - **The simulator** rested in 202 of 300 seeds, but never read a bundle. A page that had ever held a row of a table with a short retention was never merged with another, which would happen to a real cluster too.
   Such a table now counts only until those rows expire, and 111 of the seeds read a bundle. The test counts both. Only the model engine rests.
