@@ -102,8 +102,8 @@ impl Plans {
 impl Catalog {
     pub fn into_team(mut self, team: &TeamId) -> TeamCatalog {
         let uncounted = self.tables.keys().copied().filter(|table| self.team_counting(*table) != *team).collect();
-        self.sinks.by_name.retain(|_, sink| TeamId::first(&sink.pool) == *team);
         let planned_as = self.pools.teams.planned_as(team);
+        self.sinks.keep_those_of(&planned_as);
         let (is_parents, team) = (planned_as != *team, &planned_as);
         let ignored = self.ignored_by(team);
         let Plans { mut by_team, next_node } = std::mem::take(&mut self.plans);

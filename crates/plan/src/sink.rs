@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_protocol::backlog::BacklogId;
-use freshet_protocol::{CatalogVersion, Name, ViewId};
+use freshet_protocol::backlog::{BacklogId, ForkedBacklog};
+use freshet_protocol::{CatalogVersion, Name, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Column, PostgresDatabase, SchemaRegistry, Type};
@@ -47,6 +47,28 @@ impl Sinks {
         let running = self.by_name.values().filter_map(|sink| Some((sink.run.as_ref().ok()?, &sink.views)));
         running.flat_map(|(run, views)| views.iter().map(move |view| (run, view)))
     }
+
+    /// The forks that keep backlogs, once for each.
+    pub fn forks(&self) -> impl Iterator<Item = &TeamId> {
+        self.followed().flat_map(|(_, view)| view.forks.keys())
+    }
+
+    /// Lets these forks drop their copies of backlogs, and tells whether any still had one.
+    pub fn release_forks(&mut self, spent: &[(BacklogId, TeamId)]) -> bool {
+        let before = self.forks().count();
+        for view in self.by_name.values_mut().flat_map(|sink| &mut sink.views) {
+            view.forks.retain(|fork, _| !spent.contains(&(view.backlog, fork.clone())));
+        }
+        self.forks().count() < before
+    }
+
+    /// Leaves only the views whose backlogs a team keeps.
+    pub(crate) fn keep_those_of(&mut self, team: &TeamId) {
+        self.by_name.retain(|_, sink| {
+            sink.views.retain(|view| TeamId::first(&sink.pool) == *team || view.forks.contains_key(team));
+            !sink.views.is_empty()
+        });
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +98,8 @@ pub struct SinkView {
     pub key: Option<Vec<usize>>,
     /// Each run has a new one.
     pub backlog: BacklogId,
+    /// The forks that keep a copy of that.
+    pub forks: BTreeMap<TeamId, ForkedBacklog>,
 }
 
 impl SinkView {
@@ -134,6 +158,11 @@ pub struct SinkSettings {
 }
 
 impl SinkSettings {
+    /// Whether the destination is sent only the net change of several epochs.
+    pub fn merges_epochs(&self) -> bool {
+        matches!(self.destination, SinkDestination::Postgres(_)) && self.is_keyed()
+    }
+
     /// Whether the destination holds one row for each key, as opposed to a list of events.
     pub fn is_keyed(&self) -> bool {
         match &self.destination {

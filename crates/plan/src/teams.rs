@@ -9,7 +9,7 @@ use crate::{Catalog, Op, Task, TeamPlan};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Teams {
-    /// No first team is listed. The planner removes a team that computes no view any more.
+    /// No first team is listed. The planner removes a team that has no view and no backlog any more.
     pub by_id: BTreeMap<TeamId, Team>,
     /// How many have ever been made.
     pub made: u32,

@@ -3,14 +3,25 @@
 //! A backlog is state of the workers. Only epochs that are in a checkpoint are read, so what has been sent is never
 //! computed again. A read names vnodes and no worker, so any generation can continue it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Timestamp, Vnode};
+use crate::{Epoch, TeamId, Timestamp, ViewId, Vnode};
 
 /// Backlogs are numbered together with tables and views.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BacklogId(pub u32);
+
+/// A [fork](crate::fork)'s copy of a backlog, which has the changes from the time when the view was forked off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForkedBacklog {
+    /// The fork still computes this view.
+    Growing(ViewId),
+    /// It has handed the view back, and stays open until the sink has read it.
+    Complete,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BacklogQuestion {
@@ -47,6 +58,8 @@ pub struct Survey {
     pub gaps: Vec<Gap>,
     /// The epochs in which a view with another placement took over. A key's old and new rows are then in different vnodes.
     pub repartitions: Vec<Epoch>,
+    /// The forks that may fill those gaps. They come from the same worker, so that they are no older.
+    pub forks: BTreeMap<TeamId, ForkedBacklog>,
 }
 
 impl Survey {
@@ -59,6 +72,7 @@ impl Survey {
         self.bytes += other.bytes;
         self.gaps.extend(other.gaps);
         self.repartitions.extend(other.repartitions);
+        self.forks.extend(other.forks);
     }
 }
 
@@ -71,6 +85,11 @@ pub struct Gap {
 }
 
 impl Gap {
+    /// The last epoch before it.
+    pub fn before(&self) -> Epoch {
+        Epoch(self.start.0 - 1)
+    }
+
     pub fn contains(&self, epoch: Epoch) -> bool {
         self.start <= epoch && self.end.is_none_or(|end| epoch < end)
     }

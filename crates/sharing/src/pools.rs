@@ -111,7 +111,8 @@ fn describe_forgetful(catalog: &Catalog, view: ViewId, team: &TeamId) -> Option<
 fn rules(catalog: &Catalog) -> Vec<TeamRules> {
     // For each team its views, and whether another team serves one that it serves too.
     let mut teams: BTreeMap<TeamId, (Vec<ViewId>, bool)> = BTreeMap::new();
-    for team in catalog.pools.settings.keys().map(|pool| TeamId::first(pool)).chain([TeamId::default()]) {
+    let first_teams = catalog.pools.settings.keys().map(|pool| TeamId::first(pool)).chain([TeamId::default()]);
+    for team in first_teams.chain(catalog.sinks.forks().cloned()) {
         teams.entry(team).or_default();
     }
     for &id in catalog.views.keys() {

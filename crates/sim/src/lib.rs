@@ -140,7 +140,12 @@ pub fn run_with_teams(seed: u64, workers: Option<usize>) -> Result<Regrouped, St
 
 /// As [`run_with_teams`], but views are forked off and merged back all the while, and none is stopped.
 pub fn run_with_forks(seed: u64, workers: Option<usize>) -> Result<Forked, String> {
-    simulate_teams(seed, workers, sql::fork_and_merge)
+    simulate_teams(seed, workers, async |world, dice| sql::fork_and_merge(world, dice, false).await)
+}
+
+/// As [`run_with_forks`], with sinks that must miss no epoch.
+pub fn run_with_forks_and_sinks(seed: u64, workers: Option<usize>) -> Result<Forked, String> {
+    simulate_teams(seed, workers, async |world, dice| sql::fork_and_merge(world, dice, true).await)
 }
 
 fn simulate_teams<T>(

@@ -50,8 +50,8 @@ struct Flags {
     /// Read sinks' backlogs while their SQL views fail, and are replaced or stopped, on the real engine
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams"])]
     sinks: bool,
-    /// Fork views off and merge them back, among teams, on the real engine
-    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams", "sinks"])]
+    /// Fork views off and merge them back, among teams, on the real engine. With --sinks, the views have sinks
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams"])]
     forks: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
@@ -81,7 +81,7 @@ fn main() -> ExitCode {
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),
         Flags { changes: true, .. } => storms_with_changes(&flags),
-        Flags { sinks: true, .. } => storms_with_sinks(&flags),
+        Flags { sinks: true, forks: false, .. } => storms_with_sinks(&flags),
         Flags { stops: true, .. } => storms_with_stops(&flags),
         Flags { teams: true, .. } => storms_with_teams(&flags),
         Flags { forks: true, .. } => storms_with_forks(&flags),
@@ -141,7 +141,8 @@ fn storms_with_teams(flags: &Flags) -> usize {
 
 /// Returns how many failed.
 fn storms_with_forks(flags: &Flags) -> usize {
-    let passed = flags.run(freshet_sim::run_with_forks);
+    let passed =
+        flags.run(if flags.sinks { freshet_sim::run_with_forks_and_sinks } else { freshet_sim::run_with_forks });
     let sum = |count: fn(&freshet_sim::Forked) -> usize| passed.iter().map(|(_, done)| count(done)).sum::<usize>();
     println!("there were {} forks, which skipped the epochs of {} batches", sum(|it| it.forks), sum(|it| it.skipped));
     flags.count as usize - passed.len()

@@ -20,11 +20,6 @@ const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
 /// An open connection to a destination. After an error it is dropped, and another goes on from the [`Target::progress`].
 /// Opening one brings that progress up to what the destination has.
 pub trait Destination: Send {
-    /// Whether it takes the net change of many epochs. It then gets one span between two commits.
-    fn merges_epochs(&self) -> bool {
-        false
-    }
-
     /// It may commit on the way, and then advances the progress.
     fn write(&mut self, chunk: &Chunk) -> impl Future<Output = Result<()>> + Send;
 

@@ -167,8 +167,15 @@ mod tests {
             rows.push(&Codec::rows(&[Type::Int8; 2]).encode_values(&row.map(Value::Int)), *count);
         }
         let (span, vnodes) = (Span { after: Epoch(0), upto: Epoch(1) }, vec![(Vnode(0), rows.into_bytes())]);
-        let view =
-            SinkView { name: "v".into(), own_name: "v".into(), view: ViewId(0), columns, key, backlog: BacklogId(1) };
+        let view = SinkView {
+            name: "v".into(),
+            own_name: "v".into(),
+            view: ViewId(0),
+            columns,
+            key,
+            backlog: BacklogId(1),
+            forks: [].into(),
+        };
         Decoded::new(&view, &Piece { span, time: Timestamp(0), vnodes })
     }
 

@@ -50,6 +50,7 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
                 tokio::select! {
                     Ok(()) = definitions.changed() => {}
                     never = runner.watch_backlog() => match never {},
+                    never = runner.release_forks() => match never {},
                     never = runner.send_and_retry(), if !sink.is_paused => match never {},
                 }
             }
@@ -99,7 +100,7 @@ impl Runner<'_> {
                     (within_limit.elapsed() > max_backlog / GRACE_DIVISOR).then_some(SinkHalt::MaxBacklog)
                 }
                 Err(BacklogError::Lost) => Some(SinkHalt::BacklogLost),
-                Err(BacklogError::Sent) => None,
+                Err(BacklogError::Sent | BacklogError::ForkClosed) => None,
             };
             if let Some(halt) = halt {
                 let change = move |catalog: &mut Catalog| {
@@ -109,6 +110,22 @@ impl Runner<'_> {
                 _ = gateway.change_catalog(Planner::Own, change).await;
             }
             sleep(SURVEY_INTERVAL).await;
+        }
+    }
+
+    /// Lets each fork close once the log says that its changes have been sent.
+    async fn release_forks(&self) -> Infallible {
+        let gateway = &self.target.context.gateway;
+        loop {
+            sleep(SURVEY_INTERVAL).await;
+            let held = gateway.delivery.catalogs().held();
+            let sink = held.catalog.sinks.by_name.values().find(|sink| sink.run == Ok(self.target.run));
+            let Some(backlogs) = sink.map(|sink| Backlogs::new(&gateway.uplink, sink)) else { continue };
+            let spent = backlogs.spent_forks(self.lease.logged()).await;
+            if !spent.is_empty() {
+                let release = move |catalog: &mut Catalog| Ok(catalog.sinks.release_forks(&spent));
+                _ = gateway.change_catalog(Planner::Own, release).await;
+            }
         }
     }
 
@@ -163,7 +180,7 @@ impl Runner<'_> {
         let last = self.target.known().position;
         for (view, definition) in sink.views.iter().enumerate().filter(|_| span.after < span.upto) {
             let reader = self.backlogs.read(view, outstanding, span);
-            let mut reader = if destination.merges_epochs() { reader.merged() } else { reader };
+            let mut reader = if sink.settings.merges_epochs() { reader.merged() } else { reader };
             while let Some(piece) = reader.next().await? {
                 let (span, time, decoded) = (piece.span, piece.time, Decoded::new(definition, &piece));
                 let (epoch, columns, types) =

@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use bytes::Bytes;
+use freshet_plan::SinkView;
 use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Gap, Survey};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::Changes;
+use freshet_state::Key;
 
 use super::queue::{KINDS, Kind, Label, Queues};
-use super::{Backlogs, Following, node_of_gaps, node_of_rows};
+use super::{Backlogs, FOLLOWING_SLOT, Following, node_of_gaps, node_of_rows};
 use crate::lane::Lane;
 use crate::ledger::HOME;
 
@@ -22,8 +24,11 @@ const ENTRY_REPLY_BYTES: u64 = 20;
 const UNNETTED_BYTES_MIN: usize = 1 << 20;
 
 pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: BacklogQuestion) -> BacklogReply {
-    let is_wanted = lanes[0].catalog.sinks.followed().any(|(_, view)| view.backlog == id);
-    let following = match Following::read(&mut lanes[0].state, id, epoch).filter(|_| is_wanted) {
+    let catalog = lanes[0].catalog.clone();
+    let Some((_, view)) = catalog.sinks.followed().find(|(_, view)| view.backlog == id) else {
+        return BacklogReply::NotReady;
+    };
+    let following = match Following::read(&mut lanes[0].state, id, epoch) {
         None => return BacklogReply::NotReady,
         Some(following) if following.is_lost => return BacklogReply::Lost,
         Some(following) => following,
@@ -45,7 +50,7 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     }
     let reply = match question {
         BacklogQuestion::Survey { .. } => {
-            let of_home = survey_home(&mut lanes[0], id, epoch, after);
+            let of_home = survey_home(&mut lanes[0], view, epoch, after);
             of_home
                 .and_then(|of_home| Reader::open(lanes, id, epoch, following, after).survey(of_home))
                 .map(BacklogReply::Survey)
@@ -60,13 +65,15 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     reply.unwrap_or(BacklogReply::Sent)
 }
 
-/// The gaps that begin or end after an epoch, and the repartitions since. `None` if some have been deleted.
-fn survey_home(lane: &mut Lane, id: BacklogId, epoch: Epoch, after: Epoch) -> Option<Survey> {
+/// The gaps that have not ended by an epoch, and the repartitions since. `None` if some have been deleted.
+fn survey_home(lane: &mut Lane, view: &SinkView, epoch: Epoch, after: Epoch) -> Option<Survey> {
     let mut gaps = Vec::<Gap>::new();
     if !lane.owned[HOME.index()] {
         return Some(Survey::default());
     }
-    let queues = Queues::open(lane.state.tables(node_of_gaps(id), epoch));
+    let tables = lane.state.tables(node_of_gaps(view.backlog), epoch);
+    let is_in_gap = tables.map(FOLLOWING_SLOT).get(Key::new(HOME, &[0])) == Some(&[1]);
+    let queues = Queues::open(tables);
     let head = Some(queues.head(HOME)).filter(|head| head.deleted <= after)?;
     for (number, label) in queues.after(HOME, &head, Kind::Changes, after).take(2 * Survey::GAPS_MAX) {
         match queues.rows(HOME, Kind::Changes, number) {
@@ -77,8 +84,9 @@ fn survey_home(lane: &mut Lane, id: BacklogId, epoch: Epoch, after: Epoch) -> Op
             _ => gaps.push(Gap { start: label.epoch, end: None }),
         }
     }
+    gaps.extend((is_in_gap && gaps.is_empty()).then_some(Gap { start: after, end: None }));
     let repartitions = queues.after(HOME, &head, Kind::Differences, after).map(|(_, label)| label.epoch).collect();
-    Some(Survey { gaps, repartitions, ..Survey::default() })
+    Some(Survey { gaps, repartitions, forks: view.forks.clone(), ..Survey::default() })
 }
 
 /// Reads what follows `after` in all of a worker's vnodes. Its methods give `None` if some of that has been deleted.

@@ -39,6 +39,11 @@ fn a_sink_of_another_teams_view_begins_with_its_transaction() {
 }
 
 #[test]
+fn an_alert_that_came_and_went_while_its_view_was_forked_off_is_sent() {
+    check("forks");
+}
+
+#[test]
 fn tables_of_postgresql_follow_their_views_together() {
     check("postgres");
 }

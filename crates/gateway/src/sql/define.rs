@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Relation};
+use freshet_plan::{Catalog, Relation, View};
 use freshet_protocol::gateway::{BuildChanges, Sealed, TableRules, TeamRules, Verdict};
 use freshet_protocol::status::Status;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, ViewId};
@@ -83,6 +83,15 @@ impl Planned {
     }
 }
 
+/// Runs a task, unless the failure comes first.
+async fn unless<T>(failure: impl Future<Output = Error>, task: impl Future<Output = T>) -> Result<T> {
+    tokio::select! {
+        biased;
+        outcome = task => Ok(outcome),
+        error = failure => Err(error),
+    }
+}
+
 impl Gateway {
     /// Applies all of the statements or none, together with the writes of their transaction unless they change nothing.
     /// Returns the first epoch at which what they made can be used.
@@ -104,6 +113,9 @@ impl Gateway {
         let planned = Arc::new(Mutex::new(Planned::default()));
         let retentions = Arc::new(Retentions::default());
         let (noted, answers, gateway) = (planned.clone(), retentions.clone(), self.clone());
+        let is_awaited =
+            |id, view: &View| view.created > before.catalog.version || planned.lock().unwrap().found.contains(&id);
+        let mut stuck = Box::pin(self.until_backfill_is_stuck(statements.clone(), is_awaited));
         let change = move |catalog: &mut Catalog| {
             let began = Instant::now();
             catalog.adopt_sinks(gateway.uplink.store().cluster_id().0);
@@ -145,7 +157,7 @@ impl Gateway {
         };
         let mut epoch = loop {
             let planner = Planner::Statement { running, builds };
-            match self.change_with_writes(planner, change.clone(), commit.as_deref_mut()).await {
+            match unless(&mut stuck, self.change_with_writes(planner, change.clone(), commit.as_deref_mut())).await? {
                 Err(error) if error.code == LACKS_RETENTIONS => retentions.ask(&self.uplink).await?,
                 Err(error) if error.code == SINKS_LACK_VIEWS => {
                     let views = std::mem::take(&mut planned.lock().unwrap().for_sinks);
@@ -155,10 +167,10 @@ impl Gateway {
             }
         };
         let Planned { defined, found, staged, moves, .. } = std::mem::take(&mut *planned.lock().unwrap());
+        planned.lock().unwrap().found.clone_from(&found);
         if let Some(request) = staged {
-            epoch = self
-                .finish_swap(running, request, commit)
-                .await
+            epoch = unless(&mut stuck, self.finish_swap(running, request, commit))
+                .await?
                 .map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;
         }
         let settle = async {
@@ -166,6 +178,8 @@ impl Gateway {
             let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
             let epoch = self.until_resumed(&defined.resumed, epoch).await?;
             let epoch = epoch.max(self.resume_each(running, &defined.to_resume).await?);
+            let stranded = if builds { self.stranded_since(before.catalog.version).await? } else { Vec::new() };
+            let epoch = epoch.max(self.resume_each(running, &stranded).await?);
             self.wait_for_teams(&before.catalog).await;
             let epoch = self.index_policies_soon(running).await.map_or(epoch, |indexed| indexed.max(epoch));
             self.resume_indexes(running, &defined.resumed)
@@ -173,7 +187,7 @@ impl Gateway {
                 .map(|built| built.map_or(epoch, |built| built.max(epoch)))
         };
         // A refusal would say that none of the statements has taken effect.
-        settle.await.map_err(|error| {
+        unless(stuck, settle).await?.map_err(|error| {
             if is_alone || !defined.has_changed {
                 return error;
             }

@@ -1,18 +1,23 @@
 //! Has the catalog adopt the forks that the leader opens, and describes them to operators. See [`freshet_protocol::fork`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::Catalog;
-use freshet_protocol::TeamId;
+use freshet_plan::{Catalog, View};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::status::TeamStatus;
+use freshet_protocol::{CatalogVersion, TeamId, ViewId};
 use freshet_sharing::{adopt_forks, unadopted_forks, views_served_by};
+use freshet_sql::{Condition, Statement};
 use freshet_uplink::Cluster;
 
 use super::Planner;
-use crate::Gateway;
+use crate::{Error, Gateway, Kind};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A request stops waiting for its view once the view's fork is this far behind.
+const BACKFILL_LAG_MAX: Duration = Duration::from_secs(60);
+const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A sentence names no more views than this.
 const NAMES_MAX: usize = 8;
 
@@ -57,6 +62,47 @@ impl ForkStatus {
 }
 
 impl Gateway {
+    /// Gives an error once a view that these statements create and wait for is stuck in a fork. Its backfill goes on.
+    pub(super) async fn until_backfill_is_stuck(
+        &self,
+        statements: Arc<[Statement]>,
+        is_awaited: impl Fn(ViewId, &View) -> bool,
+    ) -> Error {
+        loop {
+            tokio::time::sleep(LAG_CHECK_INTERVAL).await;
+            let (held, status) = (self.delivery.catalogs().held(), self.uplink.cluster().status().cloned());
+            let (catalog, teams) = (&held.catalog, status.iter().flat_map(|status| &status.teams));
+            let is_created = |view: &ViewId| {
+                let creations = statements.iter().filter(|it| it.tag() == "CREATE MATERIALIZED VIEW");
+                let name = catalog.split_name(catalog.name_after_swap(*view)).1;
+                is_awaited(*view, &catalog.views[view]) && creations.flat_map(Statement::words).any(|word| word == name)
+            };
+            let stuck =
+                teams.filter(|team| team.name.is_fork() && Duration::from_millis(team.lag_ms) > BACKFILL_LAG_MAX);
+            if let Some(view) = stuck.flat_map(|fork| views_served_by(catalog, &fork.name)).find(is_created) {
+                let message = format!(
+                    "the backfill of \"{}\" is too costly to wait for: its fork is over {} s behind",
+                    catalog.name_after_swap(view),
+                    BACKFILL_LAG_MAX.as_secs()
+                );
+                return Error::new(Kind::PartlyApplied, "pool_too_far_behind", message).hint(
+                    "The backfill goes on, and the request takes effect if that ends within the pool's max_lag. \
+                     To give up sooner, drop the view or lower max_lag.",
+                );
+            }
+        }
+    }
+
+    /// The origins of the views, newer than this version, that are stopped because a fork or a stop has narrowed a join
+    /// that they were planned to share. They have done nothing wrong, and only need a new plan.
+    pub(super) async fn stranded_since(&self, version: CatalogVersion) -> crate::Result<Vec<ViewId>> {
+        let catalog = &self.delivery.catalogs().newest().await?.catalog;
+        let stranded = self.stopped(catalog).views.into_iter().filter(|(view, failure)| {
+            *failure.code == *Condition::NOT_IN_PREREQUISITE_STATE.code && catalog.views[view].created > version
+        });
+        Ok(stranded.map(|(view, _)| catalog.origin(view)).collect())
+    }
+
     /// No other change of the catalog is accepted while a fork waits for this. It never returns.
     pub(crate) async fn adopt_forks(self) {
         let gateway = self.clone();

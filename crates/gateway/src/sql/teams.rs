@@ -73,6 +73,9 @@ pub(crate) fn reason_for(team: &TeamId, catalog: &Catalog) -> String {
         return match (team.is_first(), catalog.pools.teams.of_pool(team.pool()).find(|(id, _)| !id.is_fork())) {
             (true, None) => "all views of its pool".into(),
             (true, Some(_)) => "the views that have no other team".into(),
+            (false, _) if catalog.sinks.forks().any(|fork| fork == team) => {
+                "it has changes that a sink has yet to send".into()
+            }
             (false, _) => "it has no views any more, and is being closed".into(),
         };
     };

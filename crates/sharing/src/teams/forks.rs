@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_plan::{Catalog, Op, Purpose, Relation, Task, Team, TeamPhase};
+use freshet_protocol::backlog::ForkedBacklog;
 use freshet_protocol::status::{ClusterState, Status, TeamStatus};
 use freshet_protocol::{TableId, TeamId, Timestamp, ViewId};
 
@@ -15,6 +16,8 @@ const CHEAP_LAG_MAX: Duration = Duration::from_millis(500);
 /// It is merged once it has been cheap for this long. That doubles with each merge of the same view.
 const PATIENCE: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 10;
+/// A fork stays open until its sinks have read it, and a team can have only so many.
+const UNREAD_FORKS_MAX: usize = 4;
 
 /// The forks that the catalog has yet to adopt, oldest first.
 pub fn unadopted_forks<'a>(catalog: &Catalog, status: &'a Status) -> Vec<&'a TeamStatus> {
@@ -37,6 +40,7 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
                 taken.push(Relation::View(view));
             }
         }
+        copy_backlogs(catalog, name, &taken);
         let used = catalog.relations_behind(taken);
         let is_unused =
             |table: &TableId| catalog.tables[table].key.is_some() && !used.contains(&Relation::Table(*table));
@@ -47,6 +51,42 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
     !forks.is_empty()
 }
 
+/// Has a new fork go on with its parent's backlogs of the views that it takes, for the sinks that need every epoch.
+fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, taken: &[Relation]) {
+    for sink in catalog.sinks.by_name.values_mut().filter(|sink| !sink.settings.merges_epochs()) {
+        for followed in sink.views.iter_mut().filter(|it| taken.contains(&Relation::View(it.view))) {
+            if fork.parent() == TeamId::first(&sink.pool) || followed.forks.remove(&fork.parent()).is_some() {
+                followed.forks.insert(fork.clone(), ForkedBacklog::Growing(followed.view));
+            }
+        }
+    }
+}
+
+/// Completes the backlog of each fork that has handed its view back. One whose view was replaced or resumed instead is
+/// given up, since that fork may never get through its epochs.
+pub(super) fn complete_backlogs(catalog: &mut Catalog) {
+    let mut sinks = std::mem::take(&mut catalog.sinks.by_name);
+    for sink in sinks.values_mut() {
+        for followed in &mut sink.views {
+            let is_wanted =
+                |backlog| [ForkedBacklog::Growing(followed.view), ForkedBacklog::Complete].contains(&backlog);
+            followed.forks.retain(|_, backlog| sink.run.is_ok() && is_wanted(*backlog));
+            for (fork, backlog) in &mut followed.forks {
+                if catalog.replicas(followed.view).iter().all(|replica| replica.team != *fork) {
+                    *backlog = ForkedBacklog::Complete;
+                }
+            }
+        }
+    }
+    catalog.sinks.by_name = sinks;
+}
+
+/// Whether a sink waits for the view to be merged back. One that has many older forks yet to read does not.
+fn is_awaited(catalog: &Catalog, view: ViewId, pool: &str) -> bool {
+    let mut followers = catalog.sinks.followed().filter(|(_, followed)| followed.view == view);
+    has_sink(catalog, view, pool) && followers.all(|(_, followed)| followed.forks.len() <= UNREAD_FORKS_MAX)
+}
+
 /// The views that a team serves.
 pub fn views_served_by(catalog: &Catalog, team: &TeamId) -> Vec<ViewId> {
     let is_served =
@@ -55,7 +95,8 @@ pub fn views_served_by(catalog: &Catalog, team: &TeamId) -> Vec<ViewId> {
 }
 
 /// As [`freshet_protocol::gateway::TeamRules::may_skip`]. No result may depend on the epoch in which a row arrives, and no
-/// other team may serve the same views, since gateways take their changes from either, epoch by epoch.
+/// other team may serve the same views, since gateways take their changes from either, epoch by epoch. Nor may a
+/// sink be due the changes of each epoch.
 pub(crate) fn may_skip(catalog: &Catalog, team: &TeamId, views: &[ViewId]) -> bool {
     let Some(plan) = catalog.plans.by_team.get(team).filter(|_| team.is_fork()) else { return false };
     let graphs = plan.build.iter().map(|build| &build.graph).chain([&plan.graph]);
@@ -68,7 +109,7 @@ pub(crate) fn may_skip(catalog: &Catalog, team: &TeamId, views: &[ViewId]) -> bo
         Task::Op(Op::Table(id)) => catalog.tables.get(id).is_some_and(|it| it.expiry.is_some() || it.history.is_some()),
         _ => matches!(task, Task::Stamp | Task::Op(Op::Late(_))),
     };
-    !tasks.any(goes_by_arrival) && !views.iter().any(is_served_twice)
+    !tasks.any(goes_by_arrival) && !views.iter().any(is_served_twice) && catalog.sinks.forks().all(|fork| fork != team)
 }
 
 /// Watches for how long each fork has been cheap.
@@ -94,8 +135,8 @@ impl ForkWatch {
                 due.push(fork.name.clone());
                 continue;
             };
-            // A sink gets nothing from a fork, so it must not wait for the view to become cheap.
-            let is_awaited = views.iter().any(|view| has_sink(catalog, *view, fork.name.pool()));
+            // A sink reads a fork only after its merge, so that must not wait for the view to become cheap.
+            let is_awaited = views.iter().any(|view| is_awaited(catalog, *view, fork.name.pool()));
             let has_caught_up =
                 fork.state == ClusterState::Healthy && Duration::from_millis(fork.lag_ms) <= CHEAP_LAG_MAX;
             if has_caught_up && (is_awaited || fork.load <= CHEAP_BUSY_MAX * fork.workers as f32) {

@@ -8,6 +8,7 @@ use freshet_protocol::kept::Kept;
 use freshet_protocol::{Name, TeamId, ViewId};
 
 use super::facts::Facts;
+use super::forks::complete_backlogs;
 use crate::{Resumable, Unplannable};
 
 /// For each materialized view, the team that is to serve it in each of its pools.
@@ -117,6 +118,7 @@ pub(crate) fn place_views(old: &Catalog, new: &mut Catalog, loans: &mut Loans) -
     if !loans.lacking.is_empty() {
         return Err(Unplannable::LacksLoans(std::mem::take(&mut loans.lacking)));
     }
+    complete_backlogs(new);
     forget_ended_moves(new);
     Ok(())
 }
@@ -137,7 +139,7 @@ fn forget_ended_moves(catalog: &mut Catalog) {
         if matches!(team.phase, TeamPhase::Starting { .. }) && !replicas.values().any(is_arriving) {
             team.phase = TeamPhase::Running;
         }
-        replicas.values().flatten().any(|replica| replica.team == *id)
+        replicas.values().flatten().any(|replica| replica.team == *id) || catalog.sinks.forks().any(|fork| fork == id)
     });
 }
 

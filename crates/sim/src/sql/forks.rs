@@ -4,19 +4,20 @@
 //! The client never waits for a change of the catalog to take effect. Like a gateway, it only does what is due just now.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_delivery::sink_backlog::Backlogs;
 use freshet_plan::{Catalog, Purpose, Relation, Replica};
 use freshet_protocol::status::Status;
-use freshet_protocol::{TeamId, Timestamp};
+use freshet_protocol::{Epoch, TeamId, Timestamp};
 use freshet_sharing::{Organizer, Unplannable, adopt_forks, unadopted_forks};
 use freshet_store::Block;
-use futures::future::join;
+use futures::future::{join_all, join3};
 use tokio::time::timeout;
 
 use super::teams::{ACROSS_TEAMS, CALL_VIEWS, RETENTION};
-use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, subscriber, table_rules};
+use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, sinks, subscriber, table_rules};
 use crate::world::{Dice, World};
 
 /// The organizer's clock advances by this much with each batch, so that its patience soon ends.
@@ -31,21 +32,26 @@ pub struct Forked {
 }
 
 /// Returns once the storm is over, all forks are merged, and every view is right.
-pub async fn fork_and_merge(world: &World, mut dice: Dice) -> Forked {
+/// With `has_sinks`, most views have a sink, which must get the changes of every epoch.
+pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> Forked {
     let (mut client, views) = (Client::new(world, dice.fork()), Vec::from_iter(VIEWS.iter().chain(&CALL_VIEWS)));
     client.define(&format!("{TABLES} {RETENTION}; CREATE TABLE calls (port BIGINT, fee BIGINT) {RETENTION}")).await;
     let pools = client.draw_pools();
     let create =
         |view: &View| format!("CREATE MATERIALIZED VIEW {} WITH (pool = '{pools}') AS {};", view.name, view.query);
     client.define(&views.iter().map(|view| create(view)).collect::<String>()).await;
+    let sent_views = if has_sinks { &VIEWS[..] } else { &[] };
+    for View { name, .. } in sent_views {
+        client.write().await;
+        client.define(&format!("CREATE SINK {name} FROM {name} WITH (parquet_path = '/unused')")).await;
+    }
+    let sinks = client.catalog.sinks.by_name.clone();
+    let sent = BTreeMap::from_iter(sinks.keys().map(|name| (&**name, Cell::new(Epoch(0)))));
     let (mut organizer, mut clock) = (Organizer::new(client.dice.pick(&[1, 1000])), Timestamp(0));
     let (mut forks, mut skipped, last) = (BTreeSet::new(), 0, Cell::new(None));
     let fork = async {
         while world.is_stormy() || forks.is_empty() || client.has_forks() {
-            // In tiny steps the full load can keep a fork busy, and then it is rightly not merged.
-            if world.is_stormy() || forks.is_empty() || client.dice.within(0..16) == 0 {
-                client.write().await;
-            }
+            client.write().await;
             client.pause().await;
             let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
             let progress = || status.teams.iter().map(|it| (&it.name, it.state, it.lag_ms, it.load, it.is_building));
@@ -70,6 +76,7 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice) -> Forked {
                 }
                 4 if client.is_built(view) => _ = client.check(view).await,
                 5 if has_across && client.is_built(&ACROSS_TEAMS) => _ = client.check(&ACROSS_TEAMS).await,
+                15 if has_sinks => client.release_forks(&status, &sent).await,
                 11..15 => client.try_change(&status, |catalog| end_due_moves(catalog, &status)).await,
                 _ => {
                     if let Some(regrouping) = organizer.review(clock, &client.catalog, &status) {
@@ -88,7 +95,12 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice) -> Forked {
         }
         last.set(Some(client.acknowledged));
     };
-    let ((), showings) = join(fork, subscriber::follow(world, dice, &views, &last)).await;
+    let read = |view: &View| sinks::read(world, dice.fork(), &sinks[view.name], &last, &sent[view.name]);
+    let readers = join_all(sent_views.iter().map(read));
+    let ((), showings, all) = join3(fork, subscriber::follow(world, dice, &views, &last), readers).await;
+    for (view, received) in sent_views.iter().zip(&all) {
+        sinks::judge(view, received, &client.timeline, false);
+    }
     changes::judge_rows(&views, &showings, &client.timeline);
     Forked { forks: forks.len(), skipped }
 }
@@ -128,6 +140,14 @@ impl Client<'_> {
     fn find_costly(&mut self, view: &View) {
         let (id, replicas) = self.replicas_of(view);
         self.world.recorder.history().costly = Some((replicas[self.dice.within(0..replicas.len())].team.clone(), id));
+    }
+
+    async fn release_forks(&mut self, status: &Status, sent: &BTreeMap<&str, Cell<Epoch>>) {
+        let (uplink, mut spent) = (self.world.uplink(&mut self.dice), Vec::new());
+        for (name, sink) in &self.catalog.sinks.by_name {
+            spent.extend(Backlogs::new(&uplink, sink).spent_forks(sent[&**name].get()).await);
+        }
+        self.try_change(status, |catalog| catalog.sinks.release_forks(&spent)).await;
     }
 
     async fn follow_catalog(&mut self) {

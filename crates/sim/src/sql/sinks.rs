@@ -35,7 +35,7 @@ fn is_in_error(view: &View, tables: &Tables) -> bool {
 
 /// What a sink's destination holds.
 #[derive(Default)]
-struct Received {
+pub(super) struct Received {
     began: Epoch,
     upto: Epoch,
     /// By the last epoch of their span.
@@ -91,7 +91,8 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
             client.pause().await;
         }
     };
-    let readers = join_all(views.iter().map(|view| read(world, dice.fork(), &sinks[view.name], &last)));
+    let sent = Cell::default();
+    let readers = join_all(views.iter().map(|view| read(world, dice.fork(), &sinks[view.name], &last, &sent)));
     let ((), all) = join(change, readers.inspect(|_| are_read.set(true))).await;
     for (view, received) in views.iter().zip(&all) {
         judge(view, received, &client.timeline, has_stops);
@@ -112,8 +113,14 @@ impl Client<'_> {
     }
 }
 
-/// Returns once `last` is set, and the destination has that epoch.
-async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epoch>>) -> Received {
+/// Returns once `last` is set, and the destination has that epoch. `sent` follows its progress.
+pub(super) async fn read(
+    world: &World,
+    mut dice: Dice,
+    sink: &Sink,
+    last: &Cell<Option<Epoch>>,
+    sent: &Cell<Epoch>,
+) -> Received {
     let (mut received, is_slow, mut gave_up) = (Received::default(), dice.chance(0.3), false);
     while last.get().is_none_or(|last| received.upto < last) {
         let longest = if dice.chance(0.1) { 20_000 } else { 500 };
@@ -140,7 +147,7 @@ async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epo
             while let Some(piece) = reader.next().await.expect("the backlog is whole") {
                 merged.extend(piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)));
             }
-            for changes in changes.values().chain([&merged]) {
+            for changes in changes.values().chain((!outstanding.reads_forks()).then_some(&merged)) {
                 assert_eq!(changes.consolidate().iter().count(), changes.iter().count(), "{span:?} is not netted");
             }
             assert!(
@@ -154,6 +161,7 @@ async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epo
         tracing::info!(sink = sink.views[0].name, %upto, backlogs.page_bytes, is_slow, gave_up, "READ");
         if let Ok(Some((upto, changes, survey))) = outcome {
             (received.began, received.upto) = (survey.began, upto);
+            sent.set(upto);
             received.changes.extend(changes);
             received.gaps.extend(survey.gaps.into_iter().filter(|gap| gap.start <= upto).map(|gap| (gap.start, gap)));
         }
@@ -161,7 +169,7 @@ async fn read(world: &World, mut dice: Dice, sink: &Sink, last: &Cell<Option<Epo
     received
 }
 
-fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables)], has_stops: bool) {
+pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables)], has_stops: bool) {
     let (mut held, mut has_begun, name) = (Changes::default(), false, view.name);
     for epoch in (received.began.0..=received.upto.0).map(Epoch) {
         let tables = &timeline.iter().rfind(|(since, _)| *since <= epoch).expect("a batch came first").1;

@@ -121,7 +121,7 @@ impl<'a> Postgres<'a> {
         let commits = self.target.known().commits;
         self.resume().await?;
         ensure!(self.target.known().commits == commits, "another gateway has written meanwhile");
-        if commits == 0 && self.merges_epochs() && self.target.run.start != SinkStart::Now {
+        if commits == 0 && self.target.sink.settings.merges_epochs() && self.target.run.start != SinkStart::Now {
             for table in &self.tables {
                 table.clear(&self.client).await?;
             }
@@ -131,10 +131,6 @@ impl<'a> Postgres<'a> {
 }
 
 impl Destination for Postgres<'_> {
-    fn merges_epochs(&self) -> bool {
-        self.target.sink.settings.is_keyed()
-    }
-
     async fn write(&mut self, chunk: &Chunk<'_>) -> Result<()> {
         self.begin().await?;
         self.tables[chunk.view].write(&self.client, chunk).await

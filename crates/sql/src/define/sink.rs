@@ -63,7 +63,8 @@ impl Definer<'_> {
             }
             let columns = self.catalog.views[&view].columns.clone();
             let own_name = self.catalog.split_name(name).1.to_owned();
-            views.push(SinkView { name: name.clone(), own_name, view, columns, key, backlog: BacklogId(0) });
+            let (backlog, forks) = (BacklogId(0), Default::default());
+            views.push(SinkView { name: name.clone(), own_name, view, columns, key, backlog, forks });
         }
         let tables = BTreeSet::from_iter(views.iter().map(SinkView::table_name));
         Condition::DUPLICATE_OBJECT
@@ -80,6 +81,7 @@ impl Definer<'_> {
     fn new_run(&mut self, views: &mut [SinkView], start: SinkStart) -> SinkRun {
         for view in views.iter_mut() {
             view.backlog = BacklogId(self.next_id());
+            view.forks.clear();
         }
         SinkRun { number: views[0].backlog.0, version: self.catalog.version, start }
     }

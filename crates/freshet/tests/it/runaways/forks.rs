@@ -77,6 +77,27 @@ async fn a_backfill_that_never_ends_holds_up_no_other_view_and_no_other_backfill
 }
 
 #[tokio::test]
+async fn a_request_whose_backfill_never_ends_gets_an_answer() {
+    let mut scene = Scene::new(1, "1GiB", "400ms").await;
+    scene.run("CREATE TABLE t (n INT); INSERT INTO t VALUES (900000)").await;
+    let refusal = scene.client.sql(&format!("CREATE MATERIALIZED VIEW endless AS SELECT max({SLOW}) FROM t")).await;
+    assert!(refusal.unwrap_err().to_string().contains("the backfill of \"endless\" is too costly to wait for"));
+    assert_eq!(scene.forked().await, ["endless"]);
+}
+
+#[tokio::test]
+async fn a_view_that_is_planned_to_share_a_join_just_as_that_explodes_is_built_all_the_same() {
+    let mut scene = Scene::new(1, "1GiB", "4s").await;
+    let pairs = "SELECT count(*), max(a.x * b.x) FROM f a JOIN f b USING (k)";
+    scene.run("CREATE TABLE f (k INT, x BIGINT) WITH (retention = '1 hour')").await;
+    scene.run(&format!("CREATE MATERIALIZED VIEW hog AS {pairs}")).await;
+    scene.run("INSERT INTO f SELECT 1, generate_series(0, 100000)").await;
+    scene.client.sql(&format!("CREATE MATERIALIZED VIEW small AS {pairs} WHERE a.x < 10 AND b.x < 10")).await.unwrap();
+    assert_eq!(scene.forked().await, ["hog"]);
+    assert_eq!(scene.run("TABLE small").await, json!([[100, 81]]));
+}
+
+#[tokio::test]
 async fn resume_takes_a_view_past_the_epoch_that_its_fork_is_stuck_in() {
     let mut scene = Scene::new(2, "1GiB", "400ms").await;
     scene

@@ -212,6 +212,28 @@ def teams():
             equal(taken(receiver, table), [(None, (2,))])
 
 
+def forks():
+    with Receiver() as receiver, cluster_with(receiver.secret, workers=2) as cluster:
+        send(cluster, f"""CREATE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE length(md5(repeat(md5(id::text), n))) = 32 * n;
+            CREATE SINK s FROM alerts WITH ({receiver.options('s')})""")
+        for is_down in (False, True):
+            receiver.status = 503 if is_down else 204
+            cluster.run(f"INSERT INTO t SELECT 10000 * {1 + is_down} + generate_series(1, 4000), 12000")
+            assert until(lambda: cluster.forked() == {"alerts"}, 60)
+            for _ in range(3):
+                cluster.run("INSERT INTO t VALUES (1, 1)")
+                cluster.run("DELETE FROM t WHERE id = 1")
+            assert until(lambda: not cluster.forked(), 180)
+            if is_down:
+                assert "a sink has yet to send" in str(cluster.status()["teams"])
+                cluster.restart()
+                assert cluster.settles(60)
+                receiver.status = 204
+            send(cluster)
+            equal(taken(receiver, "s"), 3 * [(None, (1, 1)), ((1, 1), None)])
+            assert until(lambda: len(cluster.status()["teams"]) == 1, 60), cluster.status()["teams"]
+
+
 def postgres():
     with Postgres() as server, cluster_with() as cluster:
         to = postgres_options(server)

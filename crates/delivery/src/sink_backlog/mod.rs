@@ -2,12 +2,16 @@
 //!
 //! Only twin A is read. It may yet stop a view as of its own checkpoint, which would take back what twin B has saved since.
 
+mod route;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_plan::{Sink, SinkView};
-use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Survey};
+use freshet_protocol::backlog::{
+    BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, ForkedBacklog, Survey,
+};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Epoch, TeamId, Timestamp, VNODES, Vnode};
@@ -15,6 +19,9 @@ use freshet_rows::lookup::RowLayout;
 use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Cluster, Uplink};
 use futures::FutureExt;
+use tokio::time::timeout;
+
+use self::route::{Holder, Leg, Route};
 
 /// Of all workers together. A worker computes no epoch while it makes its part, which takes a few milliseconds.
 const PAGE_BYTES: u64 = 512 << 10;
@@ -26,6 +33,8 @@ const PAGE_GROWTH_MAX: u64 = 16;
 const REGROUPED_PAGES_MAX: u64 = 256;
 /// How long to wait for a backlog that is [not ready](BacklogReply::NotReady).
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A survey does without a fork that takes longer, and the next asks it again.
+const FORK_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Why a backlog can't be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +43,8 @@ pub enum BacklogError {
     Sent,
     #[error("its backlog is lost")]
     Lost,
+    #[error("a fork that it was reading has been closed")]
+    ForkClosed,
 }
 
 /// The backlogs of one sink's views.
@@ -57,17 +68,28 @@ pub struct Outstanding {
     pub survey: Survey,
     /// The newest epoch that may be sent. It is in a checkpoint, and in no gap. `None` if there is no such unsent epoch.
     pub ready: Option<Epoch>,
+    /// For each view, the teams that have the epochs up to that one.
+    legs: Vec<Vec<Leg>>,
 }
 
 impl Outstanding {
-    /// The span that begins with the epoch `first` and has at least so many, if that many are ready. It ends in no gap.
+    /// The span that begins with the epoch `first` and has at least so many, if that many are ready. It is
+    /// widened to whole gaps.
     pub fn span(&self, first: Epoch, epochs: u64) -> Option<Span> {
         let ready = self.ready.filter(|ready| first <= *ready)?;
         let mut upto = Epoch(first.0 + epochs - 1).min(ready);
         while let Some(gap) = self.survey.gaps.iter().find(|gap| gap.contains(upto)) {
             upto = gap.end.expect("a later epoch is in no gap");
         }
-        Some(Span { after: Epoch(first.0 - 1), upto })
+        let mut after = Epoch(first.0 - 1);
+        while let Some(gap) = self.survey.gaps.iter().find(|gap| gap.contains(after)) {
+            after = gap.before();
+        }
+        Some(Span { after, upto })
+    }
+
+    pub fn reads_forks(&self) -> bool {
+        self.legs.iter().flatten().any(|leg| leg.team.is_fork())
     }
 
     fn is_repartitioned(&self, span: Span) -> bool {
@@ -78,20 +100,17 @@ impl Outstanding {
 impl Backlogs {
     pub fn new(uplink: &Uplink, sink: &Sink) -> Backlogs {
         let team = TeamId::first(&sink.pool);
-        Backlogs { uplink: uplink.only(Replica::of(&team)), team, views: sink.views.clone(), page_bytes: PAGE_BYTES }
+        Backlogs { uplink: uplink.clone(), team, views: sink.views.clone(), page_bytes: PAGE_BYTES }
     }
 
     /// The epoch of the pool's newest checkpoint, once the coordinator has told it.
     pub async fn checkpoint(&self) -> Epoch {
-        let of_pool = |cluster: &Cluster| {
-            Some(cluster.status()?.teams.iter().find(|team| team.name == self.team)?.checkpoint_epoch)
-        };
-        self.uplink.until(of_pool).await
+        self.uplink.until(|cluster| checkpoint_of(cluster, &self.team)).await
     }
 
     /// Finds what follows `after`, and lets the workers delete the epochs up to `sent`.
     pub async fn survey(&self, after: Epoch, sent: Epoch) -> Result<Outstanding, BacklogError> {
-        let (mut survey, checkpoint) = (Survey::default(), self.checkpoint().await);
+        let (mut survey, mut legs, checkpoint) = (Survey::default(), Vec::new(), self.checkpoint().await);
         let mut ready = checkpoint;
         let (asked, twin) = (BacklogQuestion::Survey { after, sent }, Replica::of(&self.team).other_twin());
         for view in &self.views {
@@ -100,18 +119,70 @@ impl Backlogs {
                 let question = Question::Backlog { id: view.backlog, epoch: checkpoint, asked };
                 self.uplink.only(twin.clone()).ask(question).now_or_never();
             }
-            for reply in self.ask(view.backlog, checkpoint, asked).await? {
-                let BacklogReply::Survey(part) = reply else { unreachable!("a survey was asked for") };
-                if let Some(last_known) = part.gaps.get(Survey::GAPS_MAX - 1) {
-                    ready = ready.min(last_known.start);
+            let first = self.survey_team(&self.team, view.backlog, asked).await?;
+            let (mut forks, mut awaits_forks) = (Vec::new(), false);
+            let has_ended_gap = first.survey.gaps.iter().any(|gap| gap.end.is_some());
+            for (fork, backlog) in first.survey.forks.iter().filter(|_| has_ended_gap) {
+                match self.survey_fork(fork, *backlog, view.backlog, after).await {
+                    Some(Err(BacklogError::Lost)) => {}
+                    Some(holder) => forks.push(holder?),
+                    None => awaits_forks = true,
                 }
-                survey.add(part);
             }
+            let route = Route::find(&first, &forks, awaits_forks, after)?;
+            ready = ready.min(route.legs.last().expect("a route has a leg").upto);
+            forks.retain(|fork| route.legs.iter().any(|leg| leg.team == fork.team));
+            for holder in forks.into_iter().chain([first]) {
+                survey.add(Survey { gaps: Vec::new(), ..holder.survey });
+            }
+            survey.gaps.extend(route.gaps);
+            legs.push(route.legs);
         }
         while let Some(gap) = survey.gaps.iter().find(|gap| gap.contains(ready)) {
-            ready = Epoch(gap.start.0 - 1);
+            ready = gap.before();
         }
-        Ok(Outstanding { ready: (ready > after && ready >= survey.began).then_some(ready), survey })
+        Ok(Outstanding { ready: (ready > after && ready >= survey.began).then_some(ready), survey, legs })
+    }
+
+    /// The forks that have no change after `sent`, and will get none.
+    pub async fn spent_forks(&self, sent: Epoch) -> Vec<(BacklogId, TeamId)> {
+        let mut spent = Vec::new();
+        for view in &self.views {
+            for (fork, backlog) in &view.forks {
+                let is_spent = match self.survey_fork(fork, *backlog, view.backlog, sent).await {
+                    Some(Ok(it)) => it.survey.gaps.iter().any(|gap| gap.end.is_none() && gap.contains(sent.next())),
+                    Some(Err(error)) => error == BacklogError::Lost,
+                    None => false,
+                };
+                spent.extend(is_spent.then(|| (view.backlog, fork.clone())));
+            }
+        }
+        spent
+    }
+
+    /// `None` if the backlog is not complete, or the fork does not answer just now.
+    async fn survey_fork(
+        &self,
+        fork: &TeamId,
+        backlog: ForkedBacklog,
+        id: BacklogId,
+        after: Epoch,
+    ) -> Option<Result<Holder, BacklogError>> {
+        let asked =
+            (backlog == ForkedBacklog::Complete).then_some(BacklogQuestion::Survey { after, sent: Epoch(0) })?;
+        let surveyed = timeout(FORK_WAIT_MAX, self.survey_team(fork, id, asked)).await;
+        surveyed.ok().filter(|surveyed| !matches!(surveyed, Err(BacklogError::ForkClosed)))
+    }
+
+    async fn survey_team(&self, team: &TeamId, id: BacklogId, asked: BacklogQuestion) -> Result<Holder, BacklogError> {
+        let mut survey = Survey::default();
+        let checkpoint = self.uplink.until(|cluster| checkpoint_of(cluster, team)).await;
+        for reply in self.ask(team, id, checkpoint, asked).await? {
+            let BacklogReply::Survey(part) = reply else { unreachable!("a survey was asked for") };
+            survey.add(part);
+        }
+        let last_known = survey.gaps.get(Survey::GAPS_MAX - 1).map_or(checkpoint, |gap| gap.start);
+        Ok(Holder { team: team.clone(), checkpoint: checkpoint.min(last_known), survey })
     }
 
     /// Begins to read the view at this position. Each epoch is a span of its own, but a gap is netted with its end.
@@ -120,7 +191,11 @@ impl Backlogs {
             backlogs: self,
             outstanding,
             view: &self.views[view],
-            unread,
+            legs: &outstanding.legs[view],
+            upto: unread.upto,
+            team: &self.team,
+            unread: Span { upto: unread.after, ..unread },
+            is_merged: false,
             whole: VecDeque::new(),
             paged: None,
             page_vnodes: PAGE_GROWTH_MAX,
@@ -129,12 +204,21 @@ impl Backlogs {
 
     async fn ask(
         &self,
+        team: &TeamId,
         id: BacklogId,
         epoch: Epoch,
         asked: BacklogQuestion,
     ) -> Result<Vec<BacklogReply>, BacklogError> {
+        let uplink = self.uplink.only(Replica::of(team));
+        let is_closed = |cluster: &Cluster| cluster.status().is_some() && checkpoint_of(cluster, team).is_none();
         loop {
-            let answers = self.uplink.ask(Question::Backlog { id, epoch, asked }).await.answers;
+            let answers = tokio::select! {
+                biased;
+                () = uplink.until(|cluster| is_closed(cluster).then_some(())), if team.is_fork() => {
+                    return Err(BacklogError::ForkClosed);
+                }
+                answers = uplink.ask(Question::Backlog { id, epoch, asked }) => answers.answers,
+            };
             let (members, mut replies) = (answers.len(), Vec::new());
             for answer in answers {
                 match answer.reply {
@@ -152,6 +236,10 @@ impl Backlogs {
     }
 }
 
+fn checkpoint_of(cluster: &Cluster, team: &TeamId) -> Option<Epoch> {
+    Some(cluster.status()?.teams.iter().find(|status| status.name == *team)?.checkpoint_epoch)
+}
+
 /// Some of the net change of one span. What a span and its vnodes hold does not depend on who has read them.
 pub struct Piece {
     pub span: Span,
@@ -166,8 +254,14 @@ pub struct BacklogReader<'a> {
     backlogs: &'a Backlogs,
     outstanding: &'a Outstanding,
     view: &'a SinkView,
-    /// The epochs that are neither in `whole` nor in `paged`.
+    /// The legs that it has yet to begin, and the epoch at which it ends.
+    legs: &'a [Leg],
+    upto: Epoch,
+    /// That of the present leg.
+    team: &'a TeamId,
+    /// The epochs of that leg that are neither in `whole` nor in `paged`.
     unread: Span,
+    is_merged: bool,
     whole: VecDeque<Piece>,
     /// A span that is too large for one answer, its time, and the vnode to go on from.
     paged: Option<(Span, Timestamp, Vnode)>,
@@ -176,12 +270,10 @@ pub struct BacklogReader<'a> {
 }
 
 impl BacklogReader<'_> {
-    /// Has it net all of its epochs as one span.
+    /// Has it net all the epochs that it reads from one team as one span.
     #[must_use]
     pub fn merged(self) -> Self {
-        let time = self.outstanding.survey.oldest.unwrap_or_default().1;
-        let unread = Span { after: self.unread.upto, ..self.unread };
-        BacklogReader { paged: Some((self.unread, time, Vnode(0))), unread, ..self }
+        BacklogReader { is_merged: true, ..self }
     }
 
     pub async fn next(&mut self) -> Result<Option<Piece>, BacklogError> {
@@ -197,14 +289,19 @@ impl BacklogReader<'_> {
                 self.paged = next.map(|next| (span, time, next));
                 return Ok(Some(Piece { span, time, vnodes }));
             } else if self.unread.after >= self.unread.upto {
-                return Ok(None);
+                let Some(leg) = self.legs.split_off_first() else { return Ok(None) };
+                (self.team, self.unread.upto) = (&leg.team, leg.upto.min(self.upto));
+            } else if self.is_merged {
+                self.paged = Some((self.unread, self.outstanding.survey.oldest.unwrap_or_default().1, Vnode(0)));
+                self.unread.after = self.unread.upto;
+            } else {
+                self.read_epochs().await?;
             }
-            self.read_epochs().await?;
         }
     }
 
     fn bytes_max(&self) -> u64 {
-        let Backlogs { uplink, team, .. } = self.backlogs;
+        let (uplink, team) = (&self.backlogs.uplink, self.team);
         let members =
             uplink.cluster().placements.get(&Replica::of(team)).map_or(1, |placement| placement.names.len().max(1));
         (self.backlogs.page_bytes / members as u64).max(self.backlogs.page_bytes / PAGE_SHARES_MAX)
@@ -212,14 +309,20 @@ impl BacklogReader<'_> {
 
     async fn read_epochs(&mut self) -> Result<(), BacklogError> {
         let (Span { after, upto }, bytes_max, mut all) = (self.unread, self.bytes_max(), BacklogEpochs::default());
-        for reply in
-            self.backlogs.ask(self.view.backlog, upto, BacklogQuestion::Epochs { after, upto, bytes_max }).await?
+        for reply in self
+            .backlogs
+            .ask(self.team, self.view.backlog, upto, BacklogQuestion::Epochs { after, upto, bytes_max })
+            .await?
         {
             let BacklogReply::Epochs(epochs) = reply else { unreachable!("epochs were asked for") };
             all.entries.extend(epochs.entries);
             all.next = all.next.into_iter().chain(epochs.next).min().filter(|(next, _)| *next <= upto);
         }
-        let span_from = |first| self.outstanding.span(first, 1).expect("it is not past the epochs that are ready");
+        let span_from = |first| {
+            let span = self.outstanding.span(first, 1).expect("it is not past the epochs that are ready");
+            // A leg may begin or end in a gap of another view.
+            Span { after: span.after.max(after), upto: span.upto.min(upto) }
+        };
         all.entries.sort_by_key(|(at, ..)| *at);
         let mut rest = &mut all.entries[..];
         while let Some((first, time)) = rest.first().map(|(at, ..)| *at).into_iter().chain(all.next).min() {
@@ -280,7 +383,7 @@ impl BacklogReader<'_> {
         let until = Vnode((u64::from(from.0) + self.page_vnodes).min(VNODES as u64) as u16);
         all.next = (until.index() < VNODES).then_some(until);
         let question = BacklogQuestion::Page { after, upto, from, until, bytes_max: 2 * bytes_max };
-        for reply in self.backlogs.ask(self.view.backlog, upto, question).await? {
+        for reply in self.backlogs.ask(self.team, self.view.backlog, upto, question).await? {
             let BacklogReply::Page(page) = reply else { unreachable!("a page was asked for") };
             all.vnodes.extend(page.vnodes);
             all.next = all.next.into_iter().chain(page.next).min();
