@@ -88,8 +88,11 @@ async def exploding_build(cluster, traffic, rng):
     await sleep(0.5)
     await cluster.crash("w2")
     traffic.record.note(f"CREATE got {await create}")
-    while (await clients.sql("SELECT 1 FROM pairs LIMIT 1"))[0] == 200:
+    while (answer := await clients.sql("SELECT count(*) FROM pairs"))[0] not in (200, 400):
         await sleep(1)
+    traffic.record.note(f"the count got {answer}")
+    if answer[1].get("rows") != [[4000 * 4000]] and answer[1].get("error", {}).get("code") != "view_failed":
+        traffic.record.breach("stops", f"pairs is neither whole nor stopped: {answer}")
     await clients.must("DROP MATERIALIZED VIEW IF EXISTS pairs")
     await settled(cluster, traffic)
 

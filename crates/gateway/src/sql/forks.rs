@@ -87,7 +87,7 @@ impl Gateway {
                 );
                 return Error::new(Kind::PartlyApplied, "pool_too_far_behind", message).hint(
                     "The backfill goes on, and the request takes effect if that ends within the pool's max_lag. \
-                     To give up sooner, drop the view or lower max_lag.",
+                     To give it up sooner, lower max_lag with ALTER POOL.",
                 );
             }
         }

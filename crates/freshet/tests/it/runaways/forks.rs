@@ -77,12 +77,14 @@ async fn a_backfill_that_never_ends_holds_up_no_other_view_and_no_other_backfill
 }
 
 #[tokio::test]
-async fn a_request_whose_backfill_never_ends_gets_an_answer() {
+async fn a_replacement_whose_backfill_never_ends_gets_an_answer() {
     let mut scene = Scene::new(1, "1GiB", "400ms").await;
     scene.run("CREATE TABLE t (n INT); INSERT INTO t VALUES (900000)").await;
-    let refusal = scene.client.sql(&format!("CREATE MATERIALIZED VIEW endless AS SELECT max({SLOW}) FROM t")).await;
-    assert!(refusal.unwrap_err().to_string().contains("the backfill of \"endless\" is too costly to wait for"));
-    assert_eq!(scene.forked().await, ["endless"]);
+    scene.run("CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM t").await;
+    let refusal =
+        scene.client.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT max({SLOW}) FROM t")).await;
+    assert!(refusal.unwrap_err().to_string().contains("the backfill of \"v\" is too costly to wait for"));
+    assert_eq!(scene.run("TABLE v").await, json!([[900_000]]));
 }
 
 #[tokio::test]
