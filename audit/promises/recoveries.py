@@ -36,11 +36,14 @@ def resumed(run, rng):
         covers = run.change(text + few, {name: VIEWS[like][1] + few})
         run.read(name, nap=3, every_ms=2000 * (like == "by_truck"))
     run.read("fused_home", "by_port", way="fetch", nap=3, few="SELECT * FROM fused_truck WHERE truck < 50")
+    limit_lag = lambda lag: run.must(";".join(f"ALTER POOL {pool} SET (max_lag = '{lag}')" for pool in ("default", "side")))
     for turn in range(3):
         wait = harass(run, rng, 22, spare=["g1"], hands=1)
         sleep(4)
         run.send("fuse", "styles", [(0, turn, 900_000)])
+        limit_lag("15 seconds")
         assert until(lambda: set(fused) <= stopped(run), 120), f"not all views were stopped: {run.summary()}"
+        limit_lag("1 hour")
         run.send("fuse", "styles", [(0, turn, 1)])
         sleep(4)
         if turn == 1:

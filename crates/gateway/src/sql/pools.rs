@@ -316,11 +316,17 @@ impl Gateway {
         if due.is_empty() || due.len() < count && self.uplink.now().since(since) < GATHERING_MAX {
             return false;
         }
+        let arrived = self.uplink.cluster().newest().unwrap_or_default().epoch;
         let handover = async {
             for (_, replicas) in &due {
                 let built = replicas.iter().map(|replica| replica.since).max().unwrap_or_default();
                 for old in replicas.iter().filter(|replica| replica.purpose == Purpose::Leaving) {
                     self.delivery.until_visible_in(&old.team, |visible| visible.ready_in(&old.team) >= built).await;
+                    if version.catalog.sinks.forks().any(|fork| *fork == old.team) {
+                        // A sink changes teams in the epoch after the backfill, so the fork must have that one too.
+                        let has_saved = |it: &TeamStatus| it.name == old.team && it.checkpoint_epoch > arrived;
+                        self.uplink.until(|cluster| cluster.status()?.teams.iter().any(has_saved).then_some(())).await;
+                    }
                 }
             }
         };

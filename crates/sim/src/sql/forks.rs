@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use freshet_delivery::sink_backlog::Backlogs;
 use freshet_plan::{Catalog, Purpose, Relation, Replica};
+use freshet_protocol::gateway::Sealed;
 use freshet_protocol::status::Status;
 use freshet_protocol::{Epoch, TeamId, Timestamp};
 use freshet_sharing::{Organizer, Unplannable, adopt_forks, unadopted_forks};
@@ -77,7 +78,11 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
                 4 if client.is_built(view) => _ = client.check(view).await,
                 5 if has_across && client.is_built(&ACROSS_TEAMS) => _ = client.check(&ACROSS_TEAMS).await,
                 15 if has_sinks => client.release_forks(&status, &sent).await,
-                11..15 => client.try_change(&status, |catalog| end_due_moves(catalog, &status)).await,
+                11..15 => {
+                    let uplink = has_sinks.then(|| world.uplink(&mut client.dice));
+                    let sealed = |epoch| uplink.as_ref()?.cluster().at_or_before(epoch);
+                    client.try_change(&status, |catalog| end_due_moves(catalog, &status, sealed)).await;
+                }
                 _ => {
                     if let Some(regrouping) = organizer.review(clock, &client.catalog, &status) {
                         tracing::info!("REGROUP: {regrouping}");
@@ -105,16 +110,20 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
     Forked { forks: forks.len(), skipped }
 }
 
-fn end_due_moves(catalog: &mut Catalog, status: &Status) -> bool {
+fn end_due_moves(catalog: &mut Catalog, status: &Status, sealed: impl Fn(Epoch) -> Option<Sealed>) -> bool {
     let epochs = catalog.epochs.clone();
     let has_built = |replica: &Replica| {
         let mut teams = status.teams.iter().filter(|team| team.name == replica.team && !team.is_building);
         let newest = epochs.values().next_back();
         teams.any(|team| Some(&team.computed_epoch) >= newest && team.computed_epoch.0 + 2 >= status.sealed_epoch.0)
     };
-    let mut has_changed = false;
+    let (mut has_changed, with_backlogs) = (false, Vec::from_iter(catalog.sinks.forks().cloned()));
     for replicas in catalog.pools.replicas.values_mut() {
-        if replicas.iter().filter(|replica| replica.purpose == Purpose::Serving).all(has_built) {
+        let serving = || replicas.iter().filter(|replica| replica.purpose == Purpose::Serving);
+        let is_left = |team: &TeamId| replicas.iter().any(|it| it.team == *team && it.purpose == Purpose::Leaving);
+        let forks = status.teams.iter().filter(|team| with_backlogs.contains(&team.name) && is_left(&team.name));
+        let mut saved = forks.map(|fork| sealed(Epoch(fork.checkpoint_epoch.0.saturating_sub(1))).unwrap_or_default());
+        if serving().all(has_built) && saved.all(|saved| serving().all(|it| it.since <= saved.ready_in(&it.team))) {
             has_changed |= replicas.extract_if(.., |replica| replica.purpose == Purpose::Leaving).count() > 0;
         }
     }
