@@ -15,7 +15,7 @@ use freshet_protocol::{Epoch, TeamId, Timestamp};
 use freshet_sharing::{Organizer, Unplannable, adopt_forks, unadopted_forks};
 use freshet_store::Block;
 use futures::future::{join_all, join3};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::teams::{ACROSS_TEAMS, CALL_VIEWS, RETENTION};
 use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, sinks, subscriber, table_rules};
@@ -23,6 +23,8 @@ use crate::world::{Dice, World};
 
 /// The organizer's clock advances by this much with each batch, so that its patience soon ends.
 const ORGANIZER_STEP: Duration = Duration::from_secs(2);
+/// In tiny steps a view can really be costly. A fork that keeps its workers over a quarter busy for this long may stay.
+const COSTLY_FOR: Duration = Duration::from_secs(45);
 
 /// What a run with forks has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -32,7 +34,7 @@ pub struct Forked {
     pub skipped: usize,
 }
 
-/// Returns once the storm is over, all forks are merged, and every view is right.
+/// Returns once the storm is over, all forks that are not costly are merged, and every view is right.
 /// With `has_sinks`, most views have a sink, which must get the changes of every epoch.
 pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> Forked {
     let (mut client, views) = (Client::new(world, dice.fork()), Vec::from_iter(VIEWS.iter().chain(&CALL_VIEWS)));
@@ -51,7 +53,8 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
     let (mut organizer, mut clock) = (Organizer::new(client.dice.pick(&[1, 1000])), Timestamp(0));
     let (mut forks, mut skipped, last) = (BTreeSet::new(), 0, Cell::new(None));
     let fork = async {
-        while world.is_stormy() || forks.is_empty() || client.has_forks() {
+        let mut busy_since = BTreeMap::new();
+        while world.is_stormy() || forks.is_empty() || client.has_forks_to_merge(&mut busy_since, has_sinks) {
             client.write().await;
             client.pause().await;
             let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
@@ -131,8 +134,14 @@ fn end_due_moves(catalog: &mut Catalog, status: &Status, sealed: impl Fn(Epoch) 
 }
 
 impl Client<'_> {
-    fn has_forks(&self) -> bool {
-        self.world.status().is_none_or(|status| status.teams.iter().any(|team| team.name.is_fork()))
+    /// A sink's view is merged back however costly it is.
+    fn has_forks_to_merge(&self, busy_since: &mut BTreeMap<TeamId, Instant>, has_sinks: bool) -> bool {
+        let Some(status) = self.world.status() else { return true };
+        let mut forks = status.teams.iter().filter(|team| team.name.is_fork());
+        let busy = forks.clone().filter(|fork| !has_sinks && 4.0 * fork.load > fork.workers as f32);
+        *busy_since =
+            busy.map(|it| (it.name.clone(), busy_since.get(&it.name).copied().unwrap_or_else(Instant::now))).collect();
+        forks.any(|fork| busy_since.get(&fork.name).is_none_or(|since| since.elapsed() < COSTLY_FOR))
     }
 
     fn replicas_of(&self, view: &View) -> (freshet_protocol::ViewId, Vec<Replica>) {
