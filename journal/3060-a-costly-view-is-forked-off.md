@@ -47,8 +47,7 @@ Courier's cross join misses the target. Finding it took 0.9 s, and the parent th
 - Could a parent lift those stops without stepping back?
 - A fork shares its workers' processes, so a view that kills a process still does so three times. A process for each fork would end that, and the allocator's accounting with it.
 - A fork that is made during a backfill, or just after DDL, loads all of its parent's state before it drops most of it.
-- A view that is created in the second before a fork, and shares the costly view's operators, can be left without them. It is then stopped, and needs `RESUME`.
-- A sink gets nothing while its view is forked off, and then the net change.
+- A sink gets nothing while its view is forked off. [3070](3070-a-review-of-forks.md) says what it gets afterwards.
 - Each fork closes the parent's second twin, which is opened again from a checkpoint.
 - In an epoch of 60,000 rows a lane or more, the first culprit takes the whole limit.
 - Forks have not been tried on more than a few workers. How often is a sound view forked off on a large cluster near its capacity?
