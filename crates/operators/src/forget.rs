@@ -57,21 +57,7 @@ impl Slots {
 
     /// Removes a vnode's keys that are *closed*, which is to say behind the horizon in some column.
     pub(crate) fn remove_closed(self, tables: Tables, vnode: Vnode, key: &Codec, horizon: &[Option<i64>]) {
-        let Some(last) = horizon[..key.fields().len()].iter().rposition(Option::is_some) else { return };
-        let encode = |(field, time): (_, &Option<i64>)| {
-            (field, time.map(|time| Codec::new([field]).encode_values(&[Value::Int(time)])))
-        };
-        let bounds = Vec::from_iter(key.fields().iter().copied().zip(&horizon[..=last]).map(encode));
-        let is_closed = |mut key: &[u8]| {
-            for (at, (field, bound)) in bounds.iter().enumerate() {
-                // A last column of one byte may stand for a DISTINCT's block with a NULL in it.
-                if bound.as_ref().is_some_and(|bound| key < &bound[..] && key.len() > 1 && !field.is_null(key)) {
-                    return true;
-                }
-                key = if at < last { &key[field.len(key)..] } else { key };
-            }
-            false
-        };
+        let Some(is_closed) = closed_keys(key, horizon) else { return };
         for mut map in self.maps.iter().map(|slot| tables.map(*slot)) {
             let mut closed = Changes::default();
             map.for_each(vnode, |key, _| {
@@ -103,6 +89,25 @@ impl Slots {
             }
         }
     }
+}
+
+/// Tests whether a key is behind the horizon in some column. It is `None` if no key can be.
+pub(crate) fn closed_keys(key: &Codec, horizon: &[Option<i64>]) -> Option<impl Fn(&[u8]) -> bool> {
+    let last = horizon[..key.fields().len()].iter().rposition(Option::is_some)?;
+    let encode = |(field, time): (_, &Option<i64>)| {
+        (field, time.map(|time| Codec::new([field]).encode_values(&[Value::Int(time)])))
+    };
+    let bounds = Vec::from_iter(key.fields().iter().copied().zip(&horizon[..=last]).map(encode));
+    Some(move |mut key: &[u8]| {
+        for (at, (field, bound)) in bounds.iter().enumerate() {
+            // A last column of one byte may stand for a DISTINCT's block with a NULL in it.
+            if bound.as_ref().is_some_and(|bound| key < &bound[..] && key.len() > 1 && !field.is_null(key)) {
+                return true;
+            }
+            key = if at < last { &key[field.len(key)..] } else { key };
+        }
+        false
+    })
 }
 
 /// Copies of a vnode's keys.

@@ -124,6 +124,9 @@ pub trait Transform: Send {
 /// A node with state, in two halves. The sending half runs wherever its input appears, and addresses records to vnodes.
 /// The receiving half runs one stage deeper than the deepest input, where those vnodes are.
 pub trait Operator: Send {
+    /// Tells it its node's placement, before any other call. That never changes, so the layout of its state may depend on it.
+    fn place(&mut self, _placement: freshet_plan::Placement) {}
+
     /// Called once, before anything else, to fill caches. All earlier epochs have finished.
     fn start(&mut self, _tables: Tables) {}
 

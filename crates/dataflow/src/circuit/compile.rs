@@ -231,7 +231,8 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                     Built::Stateless(transform) => {
                         (Role::Stateless(transform), stage.unwrap_or(0), known.iter().all(|input| input.append_only))
                     }
-                    Built::Stateful(operator) => {
+                    Built::Stateful(mut operator) => {
+                        operator.place(self.graph.placed_as(id));
                         let append_only = operator.is_append_only();
                         (Role::Stateful(operator), deeper, append_only)
                     }

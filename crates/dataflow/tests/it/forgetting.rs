@@ -159,3 +159,27 @@ fn a_view_that_has_forgotten_is_resumed_as_if_it_had_never_stopped() {
         assert_eq!(resumed, running, "{query}");
     }
 }
+
+/// The table has enough aggregates for their DISTINCTs to have pages, some of which are split.
+#[test]
+fn a_distinct_forgets_what_is_in_its_pages() {
+    let values = ["id * 1000", "x * 16", "'visit 100000' || visit::TEXT", "'visit 100000' || (id / 400)::TEXT"];
+    let calls =
+        values.iter().zip(0..).map(|(value, at)| format!(", count(DISTINCT {value}) AS n{at}")).collect::<String>();
+    let view = |n| {
+        format!(
+            "CREATE MATERIALIZED VIEW v{n} AS SELECT date_trunc('second', ts) AS s, x % {n} AS a, k < 9 AS b{calls}
+             FROM e GROUP BY 1, 2, 3;"
+        )
+    };
+    let views = [1, 2, 3, 16];
+    let [(expected, all_bytes), (found, kept_bytes)] = [false, true].map(|has_watermarks| {
+        let mut local = with_tables(Local::new(2, 0), has_watermarks);
+        local.define(&views.map(view).concat());
+        local.settle();
+        (0..40).for_each(|number| run_epoch(&mut local, number, EVENTS_PER_EPOCH, 0.01));
+        (views.map(|n| local.rows(Source::View(local.view(&format!("v{n}")))).unwrap()), state_bytes(&mut local))
+    });
+    assert_eq!(found, expected);
+    assert!(4 * kept_bytes < all_bytes, "{kept_bytes} of {all_bytes}");
+}

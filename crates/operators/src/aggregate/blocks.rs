@@ -4,7 +4,8 @@
 //! integers, dates and numerics in the last column share a block. They then cost one record, one probe and a few bits
 //! each. Any other row is a block by itself, and costs what it would have cost anyway.
 //!
-//! A record is a block's key, and then its changes: each an offset, with a count after it unless that is 1.
+//! A record is a block's key, and then its changes: each an offset, with a count after it unless that is 1. Last
+//! comes a [`LastValue`], which is sent only to an owner that has pages.
 
 use freshet_rows::varint;
 
@@ -14,6 +15,33 @@ use crate::counts;
 pub const BLOCK_ROWS: usize = 1 << crate::select::OFFSET_BITS;
 const OFFSET_MASK: u8 = BLOCK_ROWS as u8 - 1;
 const HAS_COUNT: u8 = BLOCK_ROWS as u8;
+
+/// What a sender knows of a block's last column, so that the owner need not parse the key: its length, and whether it is *countless*.
+/// It is zero if nothing is known.
+#[derive(Clone, Copy, Default)]
+pub struct LastValue(pub u8);
+
+impl LastValue {
+    const COUNTLESS: u8 = 0x80;
+    /// A value with less [entropy](freshet_rows::key_entropy) is taken for one of a few. Checkpoints depend on this.
+    const COUNTLESS_BITS_MIN: u8 = 18;
+
+    #[inline]
+    pub fn new(len: usize, entropy: u8) -> Self {
+        let countless = if entropy >= Self::COUNTLESS_BITS_MIN { Self::COUNTLESS } else { 0 };
+        Self(if len < Self::COUNTLESS.into() { len as u8 | countless } else { 0 })
+    }
+
+    #[inline]
+    pub fn len(self) -> usize {
+        (self.0 & !Self::COUNTLESS).into()
+    }
+
+    #[inline]
+    pub fn is_countless(self) -> bool {
+        self.0 & Self::COUNTLESS != 0
+    }
+}
 
 /// A row's bytes as all but the last one, the last byte of its block's key, and its offset.
 #[inline]
@@ -77,7 +105,7 @@ impl Default for BlockChanges {
 
 impl BlockChanges {
     #[inline]
-    fn add(&mut self, offset: u8, count: i64) {
+    pub fn add(&mut self, offset: u8, count: i64) {
         let sum = &mut self.counts[usize::from(offset & OFFSET_MASK)];
         *sum = counts::add(*sum, count);
         self.changed = self.changed & !(1 << offset) | u64::from(*sum != 0) << offset;

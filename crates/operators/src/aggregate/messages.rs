@@ -44,11 +44,18 @@ impl<'a> PartialRecords<'a> {
     /// Sends each to the vnode of its key. `limit` may give the most vnodes that such keys are on.
     pub(super) fn send(self, limit: impl Fn(&[u8]) -> Option<usize>, outbox: &mut Outbox) {
         let spread = Spread::new(outbox.placement());
-        for &[start, end] in self.offsets.array_windows() {
-            let (entropy, record) = self.bytes[start as usize..end as usize].split_first().expect("a whole record");
-            let key = take_bytes(&mut &*record);
-            outbox.send(spread.vnode(key, *entropy, limit(key)), &[record]);
+        for (entropy, key, record) in self.iter() {
+            outbox.send(spread.vnode(key, entropy, limit(key)), &[record]);
         }
+    }
+
+    /// Each one's entropy, its key, and all that is to be sent of it.
+    #[inline]
+    pub(super) fn iter(self) -> impl Iterator<Item = (u8, &'a [u8], &'a [u8])> {
+        self.offsets.array_windows().map(move |&[start, end]| {
+            let (entropy, record) = self.bytes[start as usize..end as usize].split_first().expect("a whole record");
+            (*entropy, take_bytes(&mut &*record), record)
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::Accumulation;
 use super::addends::{Addends, Input, Summand, Weights};
-use super::blocks;
+use super::blocks::{self, LastValue};
 use super::cells::Summed;
 use super::exact::Exact;
 use super::extremes::{self, Extremes};
@@ -122,9 +122,12 @@ impl<'a> Pass<'a> {
             (*offset, *code) = ((*code % (1 << OFFSET_BITS)) as u8, *code >> OFFSET_BITS);
         }
         let groups = Groups::new(counts.len(), key.digits());
+        let (codes, values) = &key.0[key.0.len() - 1];
         blocks::net(&groups, &offsets, counts, |group, changes| {
             key.write_key(groups.examples[group], &mut records.bytes);
             changes.write(&mut records.bytes);
+            let code = codes[groups.examples[group] as usize];
+            records.bytes.push(LastValue::new(values.value(code).len(), values.entropy(code)).0);
             records.close(self.output, out)
         })?;
         records.emit(self.output, out)

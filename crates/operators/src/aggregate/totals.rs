@@ -175,11 +175,22 @@ pub(super) struct ByKey<'a> {
 impl<'a> ByKey<'a> {
     /// Takes the keys off the records.
     pub fn new(records: &mut [Record<'a>]) -> Self {
-        let mut known = vec![u32::MAX; (3 * records.len()).next_power_of_two()];
-        let (mut keys, mut latest) = (Vec::<Key>::with_capacity(records.len()), Vec::with_capacity(records.len()));
-        let mut earlier = vec![None; records.len()];
-        for (at, record) in records.iter_mut().enumerate() {
-            let key = Key::new(record.vnode, take_bytes(&mut record.bytes));
+        Self::of(records.iter_mut().map(|record| Key::new(record.vnode, take_bytes(&mut record.bytes))))
+    }
+
+    /// The positions of a key's records, given its last.
+    #[inline]
+    pub fn positions(&self, latest: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(latest), |at| self.earlier[*at].map(|at| at as usize))
+    }
+
+    /// For records that have these keys.
+    #[inline]
+    pub fn of(all: impl ExactSizeIterator<Item = Key<'a>>) -> Self {
+        let mut known = vec![u32::MAX; (3 * all.len()).next_power_of_two()];
+        let (mut keys, mut latest) = (Vec::<Key>::with_capacity(all.len()), Vec::with_capacity(all.len()));
+        let mut earlier = vec![None; all.len()];
+        for (at, key) in all.enumerate() {
             let mut place = FixedState::default().hash_one(key) as usize & (known.len() - 1);
             while keys.get(known[place] as usize).is_some_and(|other| *other != key) {
                 place = (place + 1) & (known.len() - 1);

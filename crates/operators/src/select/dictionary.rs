@@ -232,6 +232,12 @@ impl Dictionary {
         &self.long[(frame << 16 >> 80) as usize..][..(frame >> 32) as u32 as usize]
     }
 
+    /// As [`Dictionary::write`] returns it.
+    #[inline]
+    pub fn entropy(&self, code: u32) -> u8 {
+        self.frames[code as usize][ENTROPY]
+    }
+
     /// Appends a value, and returns its [entropy](key_entropy) if it is encoded as a key.
     #[inline(always)]
     pub fn write(&self, code: u32, out: &mut Vec<u8>) -> u8 {

@@ -1,7 +1,7 @@
 //! Scenarios with thousands of rows and groups, on clusters of up to 64 members.
 //!
 //! Many paths of the operators are taken only at such sizes: rankings are pruned, sums outgrow their packed widths, the
-//! blocks of a DISTINCT fill up, facts are stored in pages, filters sort their rows, and workers pool their batches.
+//! blocks of a DISTINCT fill pages, facts are stored in pages, filters sort their rows, and workers pool their batches.
 
 use freshet_protocol::work::Operation::{Delete, Insert};
 use rand::prelude::*;
@@ -22,9 +22,22 @@ const FAMILY_VIEWS: u32 = 34;
 const MEMBERS: [usize; 8] = [1, 1, 2, 2, 3, 9, 17, 64];
 
 /// In these, `#` stands for a small number, and `%` for a list of more constants than a bitmap index takes.
-const GROUPS: [&str; 10] =
-    ["f.c1", "f.c1", "f.c1", "f.c1 / 8, f.c9", "f.c5", "f.c2", "f.c3", "k.c5, f.c1", "f.c7, f.c3", "k.c3, p.c3"];
-const CALLS: [&str; 32] = [
+const GROUPS: [&str; 13] = [
+    "f.c1",
+    "f.c1",
+    "f.c1",
+    "f.c1 / 8, f.c9",
+    "f.c5",
+    "f.c2",
+    "f.c3",
+    "k.c5, f.c1",
+    "f.c7, f.c3",
+    "k.c3, p.c3",
+    "f.c9, f.c3 > 1, f.c10 > 1",
+    "f.c9, p.c9, k.c5",
+    "k.c5, f.c2, f.c5",
+];
+const CALLS: [&str; 35] = [
     "count(*)",
     "count(*)",
     "count(f.c4)",
@@ -46,6 +59,9 @@ const CALLS: [&str; 32] = [
     "max(p.c1)",
     "bool_and(f.c9)",
     "count(DISTINCT f.c1)",
+    "count(DISTINCT f.c1 * 37)",
+    "count(DISTINCT 'visit 10000' || f.c3::text)",
+    "count(DISTINCT f.c4::text)",
     "count(DISTINCT f.c4)",
     "count(DISTINCT f.c5)",
     "count(DISTINCT f.c7)",

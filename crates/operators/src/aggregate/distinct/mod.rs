@@ -1,24 +1,30 @@
-//! DISTINCT: the rows whose counts are not zero. They arrive and are kept in [`super::blocks`].
+//! DISTINCT: the rows whose counts are not zero. They arrive in [`super::blocks`], which a [`Store`] keeps.
+
+mod block;
+mod paging;
+mod store;
 
 use std::sync::Arc;
 
 use arrow::array::{BinaryBuilder, BooleanArray};
 use foldhash::fast::FixedState;
-use freshet_plan::Value;
+use freshet_plan::{Placement, Value};
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint};
-use freshet_state::{Tables, Update};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Spread, key_entropy};
+use freshet_state::Tables;
 use indexmap::IndexMap;
+use paging::Paging;
+use store::{Changed, Edit, MAPS, Store};
 
-use super::blocks::{BLOCK_ROWS, BlockChanges, offsets, split};
+use super::blocks::{BLOCK_ROWS, LastValue, offsets, split};
+use super::group::take_bytes;
 use super::messages::PartialRecords;
-use super::totals::ByKey;
-use crate::{
-    Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks, counts,
-};
+use crate::forget::closed_keys;
+use crate::{Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks};
 
 pub struct Distinct {
     key: Codec,
+    paging: Paging,
     /// Rows that never leave need not be counted.
     append_only: bool,
     /// If the last column is [only counted](freshet_plan::Totals::only_counted): the codec of the other columns, and the
@@ -32,6 +38,7 @@ impl Distinct {
         let counted = || (Codec::keys(group), Codec::keys(last).encode_values(&[Value::Null]));
         Self {
             key: Codec::keys(&totals.group),
+            paging: Paging::None,
             append_only: totals.append_only,
             counted: totals.only_counted.then(counted),
         }
@@ -40,7 +47,7 @@ impl Distinct {
 
 impl Forget for Distinct {
     fn slots(&self) -> Slots {
-        Slots { maps: &[0], ..Slots::NONE }
+        Slots { maps: &MAPS[..=self.paging.levels().into()], ..Slots::NONE }
     }
 
     fn horizon(&self, watermarks: &Watermarks) -> Horizon {
@@ -52,7 +59,15 @@ impl Forget for Distinct {
     }
 
     fn forget(&self, tables: Tables, vnode: Vnode, horizon: &Horizon) {
-        self.slots().remove_closed(tables, vnode, &self.key, horizon);
+        let (last, group) = self.key.fields().split_last().expect("a DISTINCT has a column");
+        let group = Codec::new(group.iter().copied());
+        let value = |block: &[u8]| {
+            let value = group.split(block).1;
+            LastValue::new(value.len(), if value.len() > 1 { key_entropy(&[*last], value) } else { 0 })
+        };
+        if let Some(is_closed) = closed_keys(&self.key, horizon) {
+            Store::new(tables, self.paging, self.append_only).remove(vnode, is_closed, value);
+        }
     }
 }
 
@@ -61,12 +76,26 @@ impl Operator for Distinct {
         Some(self)
     }
 
+    fn place(&mut self, placement: Placement) {
+        self.paging = Paging::new(&self.key, placement);
+    }
+
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
         self.push_records(input, PartialRecords::of(batch), outbox);
     }
 
     fn push_records(&mut self, _input: usize, records: PartialRecords, outbox: &mut Outbox) {
-        records.send(|_| None, outbox);
+        let spread = Spread::new(outbox.placement());
+        for (entropy, block, record) in records.iter() {
+            let (value, without_value) = take_last_value(record);
+            let vnode = if self.paging.has_page(value) {
+                // A page's blocks differ in their entropy.
+                spread.vnode(self.paging.shared(block, value), u8::MAX, None)
+            } else {
+                spread.vnode(block, entropy, None)
+            };
+            outbox.send(vnode, &[if self.paging == Paging::None { without_value } else { record }]);
+        }
     }
 
     fn division(&self) -> Division {
@@ -74,33 +103,22 @@ impl Operator for Distinct {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let ByKey { keys, latest, earlier } = &ByKey::new(records);
-        let (mut blocks, mut changes, mut block) = (context.tables.map(0), BlockChanges::default(), Block::default());
+        let edits = records.iter().map(|&Record { vnode, mut bytes, .. }| {
+            let block = take_bytes(&mut bytes);
+            let (value, changes) =
+                if self.paging == Paging::None { (LastValue::default(), bytes) } else { take_last_value(bytes) };
+            Edit { vnode, block, value, changes }
+        });
         let (mut rows, mut sizes) = (ChangedRows::default(), ChangedSizes::default());
-        for (keys, latest) in keys.chunks(blocks.prefetch_keys()).zip(latest.chunks(blocks.prefetch_keys())) {
-            blocks.prefetch(keys);
-            for (&key, &latest) in keys.iter().zip(latest) {
-                let positions = std::iter::successors(Some(latest), |at| earlier[*at as usize]);
-                positions.for_each(|at| changes.read(records[at as usize].bytes));
-                let (mut before, mut after) = (0, 0);
-                blocks.update(key, |old, new| {
-                    block.read(old.unwrap_or_default());
-                    before = block.present();
-                    changes.drain(|offset, count| {
-                        block.set(offset, if self.append_only { 1 } else { counts::add(block.get(offset), count) });
-                    });
-                    after = block.present();
-                    if self.append_only && after == before {
-                        return Update::Keep;
-                    }
-                    block.write(new);
-                    if after == 0 { Update::Remove } else { Update::Put }
-                });
-                match &self.counted {
-                    _ if before == after => {}
-                    Some((group, null)) => sizes.push(group.split(key.bytes()), null, before, after),
-                    None => rows.push(key.bytes(), before, after),
+        let changed = Store::new(context.tables, self.paging, self.append_only).edit(edits);
+        sizes.groups.reserve(if self.counted.is_some() { changed.len().min(BATCH_ROWS_MAX) / 2 } else { 0 });
+        for Changed { block, value, before, after } in changed {
+            match &self.counted {
+                Some((_, null)) if value.len() > 0 => {
+                    sizes.push(block.split_at(block.len() - value.len()), null, before, after)
                 }
+                Some((group, null)) => sizes.push(group.split(block), null, before, after),
+                None => rows.push(block, before, after),
             }
             if rows.counts.len() >= BATCH_ROWS_MAX || rows.bytes.len() >= BATCH_BYTES_MAX {
                 rows.emit(&self.key, out)?;
@@ -120,62 +138,10 @@ impl Operator for Distinct {
     }
 }
 
-/// The counts of a block's rows, bit-sliced: the first word has the lowest bit of each, and so on. Counts are mostly
-/// small, so a block takes a few words.
-///
-/// It is stored as those words. A block with one row is stored as its offset and count, in a length that is no multiple of 8.
-#[derive(Default)]
-struct Block(Vec<u64>);
-
-impl Block {
-    #[inline]
-    fn read(&mut self, bytes: &[u8]) {
-        self.0.clear();
-        match bytes.as_chunks() {
-            (words, []) => self.0.extend(words.iter().map(|word| u64::from_le_bytes(*word))),
-            _ => self.set(bytes[0], varint::take_signed(&mut &bytes[1..]).expect("a count was stored")),
-        }
-    }
-
-    #[inline]
-    fn write(&self, out: &mut Vec<u8>) {
-        let present = self.present();
-        if present.is_power_of_two() {
-            let offset = present.trailing_zeros() as u8;
-            out.push(offset);
-            varint::put_signed(out, self.get(offset));
-            if out.len() == size_of::<u64>() {
-                out.push(0);
-            }
-        } else {
-            let used = self.0.iter().rposition(|word| *word != 0).map_or(0, |last| last + 1);
-            self.0[..used].iter().for_each(|word| out.extend_from_slice(&word.to_le_bytes()));
-        }
-    }
-
-    /// A bit for each row whose count is not zero.
-    #[inline]
-    fn present(&self) -> u64 {
-        self.0.iter().fold(0, |present, word| present | word)
-    }
-
-    #[inline]
-    fn get(&self, offset: u8) -> i64 {
-        self.0.iter().rev().fold(0, |count, word| count << 1 | word >> offset & 1) as i64
-    }
-
-    #[inline]
-    fn set(&mut self, offset: u8, count: i64) {
-        let mut bits = count as u64;
-        for word in &mut self.0 {
-            *word = *word & !(1 << offset) | (bits & 1) << offset;
-            bits >>= 1;
-        }
-        while bits != 0 {
-            self.0.push((bits & 1) << offset);
-            bits >>= 1;
-        }
-    }
+#[inline]
+fn take_last_value(record: &[u8]) -> (LastValue, &[u8]) {
+    let (last, rest) = record.split_last().expect("a whole record");
+    (LastValue(*last), rest)
 }
 
 /// The rows that have appeared or disappeared.
