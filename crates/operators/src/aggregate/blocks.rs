@@ -114,10 +114,9 @@ impl BlockChanges {
     /// Adds the changes of a record.
     #[inline]
     pub fn read(&mut self, mut bytes: &[u8]) {
-        while let Some(head) = bytes.split_off_first() {
-            let count =
-                if head & HAS_COUNT == 0 { 1 } else { varint::take_signed(&mut bytes).expect("a whole record") };
-            self.add(head & OFFSET_MASK, count);
+        while !bytes.is_empty() {
+            let (offset, count) = take_change(&mut bytes);
+            self.add(offset, count);
         }
     }
 
@@ -141,6 +140,13 @@ impl BlockChanges {
             visit(offset, std::mem::take(&mut self.counts[usize::from(offset & OFFSET_MASK)]));
         }
     }
+}
+
+/// Takes an offset and its count off a record's changes.
+#[inline(always)]
+pub fn take_change(bytes: &mut &[u8]) -> (u8, i64) {
+    let head = bytes.split_off_first().expect("there is a change");
+    (head & OFFSET_MASK, if head & HAS_COUNT == 0 { 1 } else { varint::take_signed(bytes).expect("a whole record") })
 }
 
 /// The positions of the bits that are set.

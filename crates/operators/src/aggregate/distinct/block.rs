@@ -13,9 +13,26 @@ impl Block {
     #[inline]
     pub fn read(&mut self, bytes: &[u8]) {
         self.0.clear();
-        match bytes.as_chunks() {
-            (words, []) => self.0.extend(words.iter().map(|word| u64::from_le_bytes(*word))),
-            _ => self.set(bytes[0], varint::take_signed(&mut &bytes[1..]).expect("a count was stored")),
+        match Self::only_row(bytes) {
+            Some((offset, count)) => self.set(offset, count),
+            None => self.0.extend(bytes.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word))),
+        }
+    }
+
+    /// The offset and the count of a stored block that has just one row.
+    #[inline(always)]
+    pub fn only_row(bytes: &[u8]) -> Option<(u8, i64)> {
+        let count = || varint::take_signed(&mut &bytes[1..]).expect("a count was stored");
+        (!bytes.len().is_multiple_of(size_of::<u64>())).then(|| (bytes[0], count()))
+    }
+
+    #[inline(always)]
+    pub fn write_only_row(offset: u8, count: i64, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.push(offset);
+        varint::put_signed(out, count);
+        if out.len() - start == size_of::<u64>() {
+            out.push(0);
         }
     }
 
@@ -24,12 +41,7 @@ impl Block {
         let present = self.present();
         if present.is_power_of_two() {
             let offset = present.trailing_zeros() as u8;
-            let start = out.len();
-            out.push(offset);
-            varint::put_signed(out, self.get(offset));
-            if out.len() - start == size_of::<u64>() {
-                out.push(0);
-            }
+            Self::write_only_row(offset, self.get(offset), out);
         } else {
             let used = self.0.iter().rposition(|word| *word != 0).map_or(0, |last| last + 1);
             self.0[..used].iter().for_each(|word| out.extend_from_slice(&word.to_le_bytes()));

@@ -14,7 +14,7 @@ use freshet_state::{Key, Tables, Update, append, compare};
 
 use super::block::Block;
 use super::paging::Paging;
-use crate::aggregate::blocks::{BlockChanges, LastValue, offsets};
+use crate::aggregate::blocks::{BlockChanges, LastValue, offsets, take_change};
 use crate::aggregate::group::take_bytes;
 use crate::aggregate::totals::ByKey;
 use crate::counts;
@@ -175,9 +175,7 @@ impl<'a> Store<'a> {
         let blocks = ByKey::of(edits.iter().map(|edit| Key::new(edit.vnode, edit.block)));
         update_each(self.tables, LOOSE, &blocks, |_, latest, old, new| {
             let edits_of_block = blocks.positions(latest).map(|at| &edits[at]);
-            if self.edit_block(old, edits_of_block, changed) {
-                self.block.write(new);
-            }
+            self.edit_block(old, edits_of_block, new, changed);
             grown(edits[latest], entries_gained(old, new));
         });
     }
@@ -277,36 +275,58 @@ impl<'a> Store<'a> {
                 (blocks, passed) = (rest, all.len() - rest.len());
             }
             append(out, &all[..passed]);
-            if self.edit_block(old, alike.iter().map(|(_, at)| &edits[*at]), changed) {
-                append(out, name);
-                varint::put_written(out, |out| self.block.write(out));
+            let start = out.len();
+            append(out, name);
+            if !varint::put_written(out, |out| {
+                self.edit_block(old, alike.iter().map(|(_, at)| &edits[*at]), out, changed)
+            }) {
+                out.truncate(start);
             }
         }
         append(out, blocks);
         (self.names, self.named) = (names, named);
     }
 
-    /// Leaves in `self.block` what some edits make of a stored block, and returns whether that has any row.
-    #[inline]
+    /// Appends what some edits make of a stored block, and returns whether that has any row.
+    #[inline(always)]
     fn edit_block<'e: 'i, 'i>(
         &mut self,
         old: &[u8],
-        edits: impl Iterator<Item = &'i Edit<'e>>,
+        mut edits: impl Iterator<Item = &'i Edit<'e>>,
+        out: &mut Vec<u8>,
         changed: &mut Vec<Changed<'e>>,
     ) -> bool {
         let Self { block, changes, append_only, .. } = self;
-        let last = edits.inspect(|edit| changes.read(edit.changes)).last().expect("it has an edit");
-        if last.changes.is_empty() {
+        let (first, second) = (edits.next().expect("it has an edit"), edits.next());
+        let mut rest = first.changes;
+        if rest.is_empty() {
             return false;
         }
-        block.read(old);
-        let before = block.present();
-        changes.drain(|offset, count| {
-            block.set(offset, if *append_only { 1 } else { counts::add(block.get(offset), count) });
-        });
-        let after = block.present();
+        let (offset, count) = take_change(&mut rest);
+        let sum = |old, count| if *append_only { 1 } else { counts::add(old, count) };
+        let only_row = if old.is_empty() { Some((offset, 0)) } else { Block::only_row(old) };
+        let (before, after) = match only_row {
+            // Most sparse blocks never have a second row.
+            Some((own, old)) if own == offset && rest.is_empty() && second.is_none() => {
+                let new = sum(old, count);
+                if new != 0 {
+                    Block::write_only_row(offset, new, out);
+                }
+                (u64::from(old != 0) << offset, u64::from(new != 0) << offset)
+            }
+            _ => {
+                changes.add(offset, count);
+                changes.read(rest);
+                second.into_iter().chain(edits).for_each(|edit| changes.read(edit.changes));
+                block.read(old);
+                let before = block.present();
+                changes.drain(|offset, count| block.set(offset, sum(block.get(offset), count)));
+                block.write(out);
+                (before, block.present())
+            }
+        };
         if before != after {
-            changed.push(Changed { block: last.block, value: last.value, before, after });
+            changed.push(Changed { block: first.block, value: first.value, before, after });
         }
         after != 0
     }
