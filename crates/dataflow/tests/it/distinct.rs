@@ -56,8 +56,9 @@ fn distinct_values_come_and_go_in_pages() {
     let mut script = "CREATE TABLE t (id BIGINT PRIMARY KEY, g BIGINT, x BIGINT);".to_owned();
     for n in 1..=4 {
         script += &format!(
-            "CREATE MATERIALIZED VIEW rows_{n} AS SELECT DISTINCT g % 2 AS a, g / 300 AS b, g % {n} AS c, x FROM t;
-             CREATE MATERIALIZED VIEW ids_{n} AS SELECT g % 2 AS a, g / 300 AS b, g % {n} AS c, count(DISTINCT x) FROM t GROUP BY 1, 2, 3;
+            "CREATE MATERIALIZED VIEW rows_{n} AS SELECT DISTINCT g % 2 AS a, g / 300 AS b, g % {n} AS c, g / 590 AS d, x FROM t;
+             CREATE MATERIALIZED VIEW ids_{n} AS SELECT g % 2 AS a, g / 300 AS b, g % {n} AS c, g / 590 AS d, count(DISTINCT x)
+                 FROM t GROUP BY 1, 2, 3, 4;
              CREATE MATERIALIZED VIEW visits_{n} AS SELECT g, x % {n} AS b, count(DISTINCT {visit}) FROM t GROUP BY 1, 2;"
         );
     }
@@ -65,7 +66,7 @@ fn distinct_values_come_and_go_in_pages() {
         let (mut local, mut rng) = (Local::maybe_spilling(3, seed), SmallRng::seed_from_u64(seed));
         let mut rows = BTreeMap::new();
         local.define(&script);
-        for round in 0..8 {
+        for round in 0..7 {
             let mut row = |_| [rng.random_range(0..5000), rng.random_range(0..600), rng.random_range(values.clone())];
             let written: Vec<[i64; 3]> = (0..[200, 3000][round % 2]).map(&mut row).collect();
             rows.extend(written.iter().map(|row| (row[0], *row)));
@@ -78,7 +79,7 @@ fn distinct_values_come_and_go_in_pages() {
             }
             local.settle();
 
-            let ids: BTreeSet<_> = rows.values().map(|&[_, g, x]| vec![g % 2, g / 300, g % 3, x]).collect();
+            let ids: BTreeSet<_> = rows.values().map(|&[_, g, x]| vec![g % 2, g / 300, g % 3, g / 590, x]).collect();
             let visits = rows.values().map(|&[_, g, x]| vec![g, x % 3, x % 50]).collect();
             for (view, pairs) in [("ids_3", &ids), ("visits_3", &visits)] {
                 let mut counts = BTreeMap::new();

@@ -168,8 +168,8 @@ fn a_distinct_forgets_what_is_in_its_pages() {
         values.iter().zip(0..).map(|(value, at)| format!(", count(DISTINCT {value}) AS n{at}")).collect::<String>();
     let view = |n| {
         format!(
-            "CREATE MATERIALIZED VIEW v{n} AS SELECT date_trunc('second', ts) AS s, x % {n} AS a, k < 9 AS b{calls}
-             FROM e GROUP BY 1, 2, 3;"
+            "CREATE MATERIALIZED VIEW v{n} AS SELECT date_trunc('second', ts) AS s, x % {n} AS a, k < 9 AS b, k < 8 AS c{calls}
+             FROM e GROUP BY 1, 2, 3, 4;"
         )
     };
     let views = [1, 2, 3, 16];

@@ -33,8 +33,8 @@ const GROUPS: [&str; 13] = [
     "k.c5, f.c1",
     "f.c7, f.c3",
     "k.c3, p.c3",
-    "f.c9, f.c3 > 1, f.c10 > 1",
-    "f.c9, p.c9, k.c5",
+    "f.c9, f.c3 > 1, f.c10 > 1, f.c0 < 0",
+    "f.c9, p.c9, k.c9, k.c5",
     "k.c5, f.c2, f.c5",
 ];
 const CALLS: [&str; 35] = [

@@ -37,8 +37,8 @@ impl Paging {
         let (value, group) = key.fields().split_last().expect("a DISTINCT has a column");
         match value.ty {
             _ if usize::from(placement.vnodes_min) == VNODES => Self::None,
-            // With fewer columns, blocks are mostly dense and a value is in one group. Pages then cost time and save nothing.
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Date if group.len() >= 3 => {
+            // With fewer columns, blocks are often dense and a value is in one group. Pages then cost time and save little (journal 3030).
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Date if group.len() >= 4 => {
                 Self::Neighbours
             }
             Type::Text | Type::Uuid if group.len() >= 2 && placement.vnodes_max <= VALUE_VNODES_MAX => Self::Values,
@@ -135,7 +135,7 @@ mod tests {
     #[test]
     fn a_distinct_of_format_2_keeps_its_blocks_loose() {
         for ty in [Type::Int8, Type::Text] {
-            let paging = |placement| Paging::new(&Codec::keys(&[ty; 4]), placement);
+            let paging = |placement| Paging::new(&Codec::keys(&[ty; 5]), placement);
             assert!(paging(Placement::on_all_vnodes(7)) == Paging::None);
             assert!(paging(Placement::of_aggregate(16, 7)) != Paging::None);
         }
