@@ -42,3 +42,4 @@ Beside a spinning fork we tried a replacement, a swap of schemas, new columns, a
 - A sink sends nothing until its fork has caught up. With a view that is costly in every epoch, that is never.
 - A second replacement waits behind a pending one that spins, until `max_lag`.
 - A join that spins on swapped memory holds the others up for 10 s. Its case allows 16 s, and the promise is 2 s.
+- Of 40 seeds with `--forks --sinks`, 39 pass. Seed 1000007005 ends with "the cluster does not recover", before its sinks are judged, and we have not traced it.
