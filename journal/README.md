@@ -686,26 +686,37 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3000](3000-cells-of-heavy-keys.md) Heavy keys get cells, which are weighted rows to their readers
 - [3001](3001-packed-facts.md) Appended facts are bit-packed by page
 - [3002](3002-expired-facts-lose-unread-columns.md) Expired facts lose the columns that no view reads
+- [3010](3010-facts-go-with-the-last-view-that-covers-them.md) Facts go with the last view that covers them
+- [3011](3011-cells-are-made-once-they-would-have-paid.md) Cells are made once they would have paid
+- [3012](3012-a-review-of-cells-packing-and-erasure.md) A review of cells, packing and erasure
 - [3020](3020-a-short-epochs-facts-go-to-few-workers.md) A short epoch's facts go to few workers, and an aggregate to few vnodes
 - [3021](3021-minimums-keep-ranks.md) Minimums keep all their values, as ranks
 - [3022](3022-what-is-left-in-an-aggregate.md) Owners keep their layout, since the time of an aggregate is elsewhere
+- [3030](3030-sparse-distinct-pairs-share-pages.md) Sparse DISTINCT pairs share pages
 - [3040](3040-twins.md) Twins: twin A is the team, and twin B is disposable
 - [3041](3041-what-limits-24-workers.md) Twenty-four workers were limited by ten epochs a second
+- [3050](3050-a-review-of-twins-and-recovery.md) A review of twins and of recovery
 - [3060](3060-a-costly-view-is-forked-off.md) A costly view is forked off
 - [3061](3061-several-epochs-as-one.md) A fork computes several epochs as one
 - [3062](3062-several-pending-requests.md) Several requests may be pending
+- [3070](3070-a-review-of-forks.md) A review of forks: sinks, floods and requests
 - [3080](3080-what-a-checkpoint-costs.md) What a checkpoint costs
 - [3081](3081-what-a-successor-waits-for.md) What a successor waits for
 - [3082](3082-a-joiner-takes-a-place.md) A joiner takes the place of a worker that goes
 - [3100](3100-a-join-keeps-logs.md) A join keeps its rows in logs that are their own journal
 - [3101](3101-dimensions-first.md) Dimensions without declared keys are joined to each other first
+- [3110](3110-a-directory-for-facts-that-retract.md) Facts that may be retracted fill shards too, and a directory finds them
+- [3111](3111-a-review-of-the-general-operators.md) A review of the general operators, and why guessed keys were withdrawn
 - [3120](3120-frontiers-and-sweeps.md) One analysis of frontiers, and one sweep that forgets
 - [3121](3121-event-time.md) As-of joins, histories, closed windows and expiry
 - [3122](3122-a-courier-that-runs-for-ever.md) A Courier that runs for ever
+- [3130](3130-histories-outlast-stops.md) A history outlasts a stop, and what a review of forgetting, bundles and rests found
 - [3140](3140-schemas-and-swaps.md) Schemas, and a swap that keeps the screens
 - [3141](3141-constraints-come-before-the-log.md) Defaults and checks come before the log
 - [3142](3142-sources-for-production.md) Sources that an administrator accepts
+- [3150](3150-a-review-of-schemas-grants-and-sources.md) A review of schemas, grants and sources
 - [3160](3160-bundles.md) Old batches are gathered into bundles, and keep their epochs
 - [3161](3161-a-quiet-cluster-rests.md) A quiet cluster rests
 - [3162](3162-two-errors-that-differed.md) Two errors that differed from PostgreSQL's
 - [3163](3163-the-swap-file-stays-again.md) A second attempt to delete the swap file
+- [3170](3170-twenty-four-workers-on-idle-cores.md) Twenty-four workers on idle cores
