@@ -26,9 +26,8 @@ def listed():
 
 
 def known_issues():
-    """The cases that the project's README names under its known issues."""
-    section = (HERE.parents[1] / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    return set(re.findall(r"`(\w+)`", section))
+    """The cases that docs/known-issues.md names."""
+    return set(re.findall(r"`(\w+)`", (HERE.parents[1] / "docs/known-issues.md").read_text()))
 
 
 def play(case, binary):
@@ -45,7 +44,7 @@ def main():
     parser.add_argument("wanted", nargs="*", metavar="CLASS | FILE | FILE.CASE", help="default: all")
     parser.add_argument("--bin", required=True, help="the freshet binary")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="cases at once")
-    parser.add_argument("--known-issues", action="store_true", help="run the cases of the README's known issues, which are expected to stand")
+    parser.add_argument("--known-issues", action="store_true", help="run the cases of the known issues, which are expected to stand")
     options, classes = parser.parse_args(), listed()
     names = lambda case: {case, case.split(".")[0], classes[case]}
     if unknown := set(options.wanted) - {name for case in classes for name in names(case)}:
