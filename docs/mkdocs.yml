@@ -65,6 +65,7 @@ nav:
       - docs/reference/transactions.md
       - docs/reference/sinks.md
       - docs/reference/limits.md
+      - docs/reference/compatibility.md
       - docs/reference/glossary.md
   - Explanation:
       - docs/explanation/how-it-works.md

@@ -32,7 +32,7 @@ miss. The price of our own cache is 150 lines with `unsafe` in them, and at most
 
 ## Where it stands
 These are whole clusters on an idle machine, `29569e8` and `c61eba0` alternately, on seeds that nothing was tuned on. The later commit also has the changes of
-[0300](0300-top-n-pruning-and-distinct-blocks.md) and its neighbours. [The benchmarks](../docs/explanation/benchmarks.md#real-dashboards) give the commands.
+[0300](0300-top-n-pruning-and-distinct-blocks.md) and its neighbours. [The benchmarks](3310-benchmarks-before-the-first-release.md#real-dashboards) give the commands.
 
 | | `29569e8` | `c61eba0` |
 | --- | --- | --- |

@@ -35,4 +35,4 @@ client alone took 10 ms for each lookup: the coordinator answers a check only wi
 Lookups that keep coming renew the lease, and never wait for it. The price is up to 50 ms for each DDL statement, and a reliance on two
 clocks running at the same rate for that long. With a store whose writes take over 25 ms, the lease lapses, and lookups wait as before.
 
-[The benchmarks](../docs/explanation/benchmarks.md#live-queries) have the result.
+[The benchmarks](3310-benchmarks-before-the-first-release.md#live-queries) have the result.
