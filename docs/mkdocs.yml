@@ -48,6 +48,7 @@ nav:
       - docs/how-to/schemas.md
       - docs/how-to/dbt.md
       - docs/how-to/security.md
+      - docs/how-to/erasure.md
       - clients/README.md
   - Running a cluster:
       - docs/how-to/deploying.md
@@ -75,6 +76,7 @@ nav:
       - docs/explanation/twins.md
       - docs/explanation/memory-and-disk.md
       - docs/explanation/state.md
+      - docs/explanation/overload.md
       - docs/explanation/forks.md
       - docs/explanation/stops.md
       - docs/explanation/benchmarks.md
