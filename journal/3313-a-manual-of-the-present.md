@@ -13,6 +13,7 @@ Known issues were over half of the README. The page of benchmarks had figures fr
 | **Move them to the journal, and keep their commands in the manual** | Chosen. The manual says that they have no figure for this version. |
 
 The price is that the manual gives no figure for many subscribers, for live queries or for spilling. [3310](3310-benchmarks-before-the-first-release.md) and [3312](3312-changes-before-the-first-release.md) have what was moved.
+Nexmark and TPC-DS need only one core, so they were run again, on `66b202cc` at a load of up to 90. All answers were right. That machine was too busy for a comparison with the earlier CPU times.
 
 ## What was untrue
 
