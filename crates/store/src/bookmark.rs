@@ -6,7 +6,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
@@ -29,11 +29,23 @@ pub(crate) struct Bookmark {
     trouble: Arc<Mutex<Option<String>>>,
 }
 
-/// Returns the folder with a shared lock, which keeps other clusters' workers from clearing it, the file, and its contents.
+/// Makes a cluster's folder in the cache, and returns it with a shared lock, which keeps other clusters' workers from
+/// removing it. It holds users' data, so it is private.
+pub fn lock_cache_folder(path: &Path) -> io::Result<File> {
+    let attempt = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let folder = File::open(path)?;
+        // Not every file system has locks. Without them nothing is ever removed as unused.
+        _ = folder.lock_shared();
+        if folder.metadata()?.nlink() > 0 { Ok(folder) } else { Err(io::ErrorKind::NotFound.into()) }
+    };
+    // Another cluster's worker may remove it before it is locked, but does so only once, as it starts.
+    attempt().or_else(|_: io::Error| attempt())
+}
+
+/// Returns the folder's lock, the file, and its contents.
 fn open(folder: &Path) -> io::Result<(File, File, Vec<u8>)> {
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let lock = File::open(folder)?;
-    _ = lock.lock_shared();
+    let lock = lock_cache_folder(folder)?;
     let mut file = File::options().read(true).write(true).create(true).truncate(false).open(folder.join(BOOKMARK))?;
     let mut stored = Vec::new();
     file.read_to_end(&mut stored)?;
@@ -98,6 +110,28 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_that_another_cluster_removes_before_it_is_locked_is_made_again() {
+        let cache = tempfile::tempdir().unwrap();
+        let folder = cache.path().join("cluster");
+        for _ in 0..300 {
+            std::fs::create_dir(&folder).unwrap();
+            let remover = File::open(&folder).unwrap();
+            remover.lock().unwrap();
+            let (folder, barrier) = (&folder, &std::sync::Barrier::new(2));
+            std::thread::scope(|scope| {
+                scope.spawn(move || {
+                    barrier.wait();
+                    open(folder).unwrap();
+                });
+                barrier.wait();
+                std::fs::remove_dir(folder).unwrap();
+                drop(remover);
+            });
+            std::fs::remove_dir_all(folder).unwrap();
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn hung_disk_holds_up_start_of_coordinator() {

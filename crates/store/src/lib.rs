@@ -34,7 +34,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use block::Block;
-pub use bookmark::BOOKMARK;
+pub use bookmark::{BOOKMARK, lock_cache_folder};
 pub use directory::Room;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;

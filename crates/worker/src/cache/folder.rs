@@ -6,10 +6,10 @@
 //! but only if both its name and its folder's are such as the cache makes: a root may also hold anything else.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -182,15 +182,11 @@ impl Folder {
         &self.path
     }
 
-    /// Makes the folder, again if it has been removed, and locks it. It holds users' data, so it is private.
+    /// Makes the folder, again if it has been removed, and locks it.
     fn create(&self) -> io::Result<()> {
         let mut lock = self.lock.lock().expect("locking can't panic");
         if lock.as_ref().is_none_or(|folder| folder.metadata().is_ok_and(|metadata| metadata.nlink() == 0)) {
-            DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
-            let folder = File::open(&self.path)?;
-            // Not every file system has locks. Without them nothing is ever removed as unused.
-            _ = folder.lock_shared();
-            *lock = Some(folder);
+            *lock = Some(freshet_store::lock_cache_folder(&self.path)?);
         }
         Ok(())
     }
