@@ -10,7 +10,7 @@ from time import time
 
 import confluent_kafka
 import pyarrow.parquet
-from rig import spawn, until
+from rig import free_port, spawn, until
 from standardwebhooks import Webhook
 
 
@@ -94,8 +94,7 @@ class Broker:
         self.advertised = advertised
 
     def __enter__(self):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        port = free_port()
         self.address = f"127.0.0.1:{port}"
         urls = [f"--listener-url=tcp://{self.address}", f"--advertised-listener-url=tcp://{self.advertised or self.address}"]
         self.server = subprocess.Popen(["tansu", "broker", *urls], stdout=subprocess.DEVNULL)

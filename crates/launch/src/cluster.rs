@@ -228,7 +228,7 @@ impl Cluster {
 
     /// Freezes a node with SIGSTOP, until [`Cluster::resume`].
     pub fn pause(&mut self, name: &str) -> Result<()> {
-        self.process(name)?.signal(Signal::STOP);
+        self.process(name)?.pause();
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// A slowed process is stopped and continued once in each period of this length.
 const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
@@ -69,6 +69,16 @@ impl Process {
         self.unthrottle();
         if self.exit_status().is_none() {
             let _ = kill_process(Pid::from_child(&self.child), signal);
+        }
+    }
+
+    /// Freezes the process, and returns once all its threads have stopped. They go on until one of them has handled the
+    /// signal, which may take long on a busy machine.
+    pub fn pause(&mut self) {
+        self.signal(Signal::STOP);
+        if self.exit_status().is_none() {
+            let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let _ = rustix::io::retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(&self.child)), options));
         }
     }
 

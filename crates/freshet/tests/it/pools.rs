@@ -10,6 +10,12 @@ use serde_json::json;
 use crate::loaded::{Loaded, QUERY, soon, totals, until};
 use crate::support::{cluster, until_problem};
 
+/// Freezes the pool `adhoc`, and only then shortens its `max_lag`, so that no view is stopped before.
+async fn freeze_past_max_lag(it: &mut Loaded) {
+    it.cluster.pause("w3").unwrap();
+    it.sql("ALTER POOL adhoc SET (max_lag = '3 seconds')").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frozen_pool_holds_up_only_those_who_read_it() {
     let mut it = Loaded::start(&["adhoc"]).await;
@@ -29,8 +35,8 @@ async fn a_frozen_pool_holds_up_only_those_who_read_it() {
     it.sql(&format!("CREATE MATERIALIZED VIEW meanwhile AS {QUERY}")).await;
     it.selects("SELECT * FROM meanwhile").await;
     assert!(both.epoch() + 20 < plain.epoch());
-    let status = it.client.status().await.unwrap();
-    assert_eq!((&*status.pools[0].name, &*status.pools[0].state), ("adhoc", "unavailable"));
+    let is_lost = |pool: &freshet_client::PoolStatus| pool.name == "adhoc" && pool.state == "unavailable";
+    until("the failure timeout", async || is_lost(&it.client.status().await.unwrap().pools[0])).await;
     it.cluster.resume("w3").unwrap();
     it.keeps_up(&both).await;
 
@@ -142,16 +148,14 @@ async fn views_keep_their_pools_when_they_are_replaced_renamed_and_indexed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_pool_that_is_too_far_behind_has_its_views_stopped_and_begins_again() {
     let mut it = Loaded::start(&["adhoc"]).await;
-    it.sql(&format!(
-        "ALTER POOL adhoc SET (max_lag = '3 seconds'); CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS {QUERY}"
-    ))
-    .await;
+    it.sql(&format!("CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS {QUERY}")).await;
     let screen = it.watch(&["v"]).await;
-    it.cluster.pause("w3").unwrap();
+    freeze_past_max_lag(&mut it).await;
     soon("the end of the subscription", screen.1).await.unwrap();
     assert!(matches!(&screen.0.lock().unwrap().end, Some(Message::End { reason, .. }) if reason == "view_failed"));
 
     it.cluster.resume("w3").unwrap();
+    it.sql("ALTER POOL adhoc SET (max_lag = '1 hour')").await;
     it.cluster.settle().await.unwrap();
     assert!(it.client.sql("SELECT * FROM v").await.unwrap_err().to_string().contains("max_lag"));
     it.sql(&format!("DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW w WITH (pool = 'adhoc') AS {QUERY}")).await;
@@ -167,13 +171,12 @@ async fn a_pool_that_is_too_far_behind_has_its_views_stopped_and_begins_again() 
 async fn views_that_a_pool_has_stopped_can_be_built_again() {
     let mut it = Loaded::start(&["adhoc"]).await;
     it.sql(&format!(
-        "ALTER POOL adhoc SET (max_lag = '3 seconds');
-         CREATE MATERIALIZED VIEW once WITH (pool = 'adhoc') AS {QUERY};
+        "CREATE MATERIALIZED VIEW once WITH (pool = 'adhoc') AS {QUERY};
          CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS {QUERY}"
     ))
     .await;
     let screen = it.watch(&["twice"]).await;
-    it.cluster.pause("w3").unwrap();
+    freeze_past_max_lag(&mut it).await;
     let is_reported = async |it: &Loaded| {
         it.client.status().await.unwrap().problems.iter().any(|problem| problem.contains("has stopped \"twice\""))
     };
@@ -199,13 +202,9 @@ async fn views_that_a_pool_has_stopped_can_be_built_again() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_is_not_resumed_while_its_pool_has_stopped_what_it_reads() {
     let mut it = Loaded::start(&["adhoc"]).await;
-    it.sql(
-        "ALTER POOL adhoc SET (max_lag = '3 seconds');
-         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM plain WHERE kind >= 0",
-    )
-    .await;
+    it.sql("CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM plain WHERE kind >= 0").await;
     let (plain, reader) = (it.watch(&["plain"]).await, it.watch(&["reader"]).await);
-    it.cluster.pause("w3").unwrap();
+    freeze_past_max_lag(&mut it).await;
     soon("the end of the subscription", reader.1).await.unwrap();
     it.cluster.resume("w3").unwrap();
     it.sql("ALTER POOL adhoc SET (max_lag = '1 hour')").await;
@@ -319,12 +318,9 @@ async fn a_difference_between_two_pools_is_a_problem_until_the_view_is_replaced(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_can_be_moved_back_to_a_pool_that_once_stopped_it() {
     let mut it = Loaded::start(&["adhoc"]).await;
-    it.sql(&format!(
-        "ALTER POOL adhoc SET (max_lag = '3 seconds'); CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc,default') AS {QUERY}"
-    ))
-    .await;
+    it.sql(&format!("CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc,default') AS {QUERY}")).await;
     let screen = it.watch(&["v"]).await;
-    it.cluster.pause("w3").unwrap();
+    freeze_past_max_lag(&mut it).await;
     until_problem(&it.cluster, &["has stopped \"v\""]).await;
     it.cluster.resume("w3").unwrap();
     it.sql("ALTER POOL adhoc SET (max_lag = '1 hour'); ALTER MATERIALIZED VIEW v SET (pool = 'default')").await;

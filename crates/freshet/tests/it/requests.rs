@@ -58,14 +58,25 @@ impl Scene {
         let (before, url) = (self.views().await, self.cluster.client_of("g1").gateways()[0].join("/v1/sql").unwrap());
         self.cluster.pause(&self.worker).unwrap();
         let request = reqwest::Client::new().post(url).body(sql).send();
-        let request = tokio::spawn(async { request.await.unwrap().status().as_u16() });
-        until("the backfill", async || self.views().await != before).await;
+        let request = tokio::spawn(async move {
+            let reply = request.await.unwrap();
+            let status = reply.status().as_u16();
+            println!("{sql}: {status} {}", reply.text().await.unwrap());
+            status
+        });
+        until("the backfill", async || {
+            assert!(!request.is_finished(), "it was answered although its pool is frozen");
+            self.views().await != before
+        })
+        .await;
         request
     }
 
     /// Kills the worker of `adhoc`, and waits until that pool's `max_lag` has stopped its views.
     async fn lose_pool(&mut self) {
         self.cluster.kill(&self.worker).unwrap();
+        // Only now, or a slow machine would get the views stopped before the test is ready for that.
+        self.run("ALTER POOL adhoc SET (max_lag = '5 seconds')").await;
         let has_stops = |pool: &freshet_client::PoolStatus| pool.others["view_stops"] != json!([]);
         until("the stop", async || self.client.status().await.unwrap().pools.iter().any(has_stops)).await;
     }
@@ -78,7 +89,6 @@ impl Scene {
 }
 
 const TOTAL: &str = "CREATE MATERIALIZED VIEW total WITH (pool = 'adhoc') AS SELECT count(*) FROM t";
-const IMPATIENT: &str = "ALTER POOL adhoc SET (max_lag = '5 seconds')";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn applied_swap_is_called_failed_no_more() {
@@ -103,7 +113,6 @@ async fn refused_move_applies_the_rest_no_more() {
          CREATE MATERIALIZED VIEW reader AS SELECT * FROM twice; CREATE MATERIALIZED VIEW one AS SELECT 1",
     )
     .await;
-    scene.run(IMPATIENT).await;
     scene.lose_pool().await;
     scene.restore_pool().await;
     let before = scene.views().await;
@@ -130,7 +139,7 @@ async fn refused_move_applies_the_rest_no_more() {
 #[tokio::test(flavor = "multi_thread")]
 async fn stopped_view_select_waits_no_more() {
     let keyed = "CREATE MATERIALIZED VIEW keyed WITH (pool = 'adhoc') AS SELECT n, count(*) FROM t GROUP BY n";
-    let mut scene = Scene::new(&format!("{TOTAL}; {keyed}; {IMPATIENT}")).await;
+    let mut scene = Scene::new(&format!("{TOTAL}; {keyed}")).await;
     scene.run("TABLE total").await;
     scene.lose_pool().await;
     for query in ["SELECT * FROM total", "SELECT * FROM keyed WHERE n = 1"] {
@@ -183,7 +192,7 @@ async fn update_from_slow_pool_blocks_feed() {
     let slow = "UPDATE orders SET n = (SELECT * FROM total) + length(btrim(repeat('a', 30000 + n::int), repeat('é', 200000) || 'a'))
                 WHERE id = 0";
     let client = scene.cluster.client_of("g1");
-    let update = tokio::spawn(async move { client.sql(slow).await.map(drop) });
+    let update = tokio::spawn(async move { client.sql(slow).await });
     let feed = "INSERT INTO orders SELECT n, n FROM generate_series(1, 300) n";
     scene.run(feed).await;
     scene.run(feed).await;
@@ -193,8 +202,8 @@ async fn update_from_slow_pool_blocks_feed() {
         scene.run(feed).await;
     }
     scene.cluster.resume(&scene.worker).unwrap();
-    soon("the update", update).await.unwrap().unwrap();
-    assert_eq!(scene.run("SELECT n FROM orders WHERE id = 0").await, json!([[100]]));
+    let updated = soon("the update", update).await.unwrap().unwrap().epoch;
+    assert_eq!(scene.client.select("SELECT n FROM orders WHERE id = 0", updated).await.unwrap().rows, [[100]]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -206,7 +215,7 @@ async fn a_snapshot_waits_only_for_the_pools_that_it_reads() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn dead_pool_holds_swap_only_until_its_max_lag() {
-    let mut scene = Scene::new(&format!("{TOTAL}; {IMPATIENT}")).await;
+    let mut scene = Scene::new(TOTAL).await;
     let request = scene.begin_in_frozen_pool("TRUNCATE t").await;
     scene.lose_pool().await;
     assert_eq!(soon("the reply", request).await.unwrap(), 400);
@@ -215,7 +224,7 @@ async fn dead_pool_holds_swap_only_until_its_max_lag() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn dead_pool_holds_build_only_until_its_max_lag() {
-    let mut scene = Scene::new(&format!("{IMPATIENT}; INSERT INTO t SELECT generate_series(1, 300000)")).await;
+    let mut scene = Scene::new("INSERT INTO t SELECT generate_series(1, 300000)").await;
     let request = scene.begin_in_frozen_pool(TOTAL).await;
     scene.lose_pool().await;
     assert_eq!(scene.run("CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM t; TABLE v").await, json!([[300_000]]));
@@ -279,7 +288,7 @@ async fn a_view_that_one_pool_has_built_is_served_while_another_still_builds_it(
 async fn resume_rebuilds_readers_over_a_retention_only_when_they_are_named() {
     let mut scene = Scene::new(&format!(
         "CREATE TABLE kept (n INT) WITH (retention = '1 day'); INSERT INTO kept VALUES (100); {TOTAL};
-         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT n FROM kept JOIN total ON n = count; {IMPATIENT}"
+         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT n FROM kept JOIN total ON n = count"
     ))
     .await;
     scene.lose_pool().await;
@@ -295,7 +304,7 @@ async fn resume_rebuilds_readers_over_a_retention_only_when_they_are_named() {
 #[tokio::test(flavor = "multi_thread")]
 async fn moved_view_is_stopped_for_good_no_more_even_if_it_returns_at_once() {
     let twice = "CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS SELECT count(*) FROM t";
-    let mut scene = Scene::new(&format!("{twice}; {IMPATIENT}")).await;
+    let mut scene = Scene::new(twice).await;
     scene.lose_pool().await;
     scene.restore_pool().await;
     for pool in ["default", "adhoc"] {

@@ -7,7 +7,6 @@ import hashlib
 import hmac
 import http.server
 import os
-import socket
 import subprocess
 import sys
 import tempfile
@@ -42,8 +41,7 @@ def outlasts_restarts_and_a_restore(bucket, environment):
 
 
 def azure():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = rig.free_port()
     key, endpoint = os.urandom(32), f"http://127.0.0.1:{port}/test"
     environment = {"AZURE_STORAGE_ACCOUNT_NAME": "test", "AZURE_STORAGE_ACCOUNT_KEY": base64.b64encode(key).decode()}
     environment |= {"AZURE_STORAGE_ENDPOINT": endpoint, "AZURE_ALLOW_HTTP": "true"}

@@ -117,8 +117,7 @@ def import_and_move():
             assert refusal(cluster, "ALTER SOURCE erp SET (postgres_publication = 'other')") == "0A000"
             assert refusal(cluster, "DROP SOURCE erp") == "2BP01"
             server.stop()
-            with socket.create_server(("127.0.0.1", 0)) as free:
-                server.port = free.getsockname()[1]
+            server.port = rig.free_port()
             server.client[3] = str(server.port)
             assert refusal(cluster, guide("move PostgreSQL", server.port)) == "08001"
             server.start("data")
