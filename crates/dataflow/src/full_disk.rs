@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use freshet_operators::StoredInput;
 use freshet_plan::Expr;
@@ -15,6 +15,7 @@ use freshet_sharing::narrowing::Narrowing;
 use freshet_state::State;
 
 use crate::circuit::{Role, Vertex};
+use crate::clock;
 use crate::lane::Lane;
 
 /// How many vnodes are sampled. The chance of each is in proportion to its size.
@@ -46,8 +47,8 @@ pub fn culprits(lanes: &mut [Lane], join: usize) -> Option<Vec<ViewId>> {
     if conditions.iter().flatten().all(Option::is_none) {
         return None;
     }
-    let deadline = Instant::now() + SAMPLING_TIME_MAX;
-    let is_in_time = move |_| if Instant::now() < deadline { Ok(()) } else { Err(()) };
+    let deadline = clock::now() + SAMPLING_TIME_MAX;
+    let is_in_time = move |_| if clock::now() < deadline { Ok(()) } else { Err(()) };
     let shares = freshet_limits::supervise(is_in_time, || wanted_shares(lanes, join, &conditions)).ok()??;
     let mut wanted = BTreeMap::<ViewId, f64>::new();
     for (views, share) in readers.iter().zip(&shares) {

@@ -13,6 +13,7 @@ mod backlog;
 mod bag;
 mod blame;
 mod circuit;
+mod clock;
 mod engine;
 mod errors;
 mod expiring;
@@ -39,6 +40,7 @@ mod unfinished;
 mod versions;
 
 pub use blame::{catch_aborts, excuse_cpu_time};
+pub use clock::simulate_clock;
 pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use one_shot::{Incremental, OneShot};

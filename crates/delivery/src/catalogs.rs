@@ -10,8 +10,8 @@ use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
 use freshet_rows::lookup::{IndexLayout, Lookup, Visible};
 use freshet_store::StoreError;
-use freshet_uplink::{Unanswered, Uplink};
-use tokio::sync::{Notify, watch};
+use freshet_uplink::{Unanswered, Uplink, watch};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::{Route, compute, lock};

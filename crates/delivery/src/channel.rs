@@ -10,7 +10,8 @@ use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, TeamId, ViewId};
 use freshet_rows::Codec;
-use tokio::sync::{OnceCell, watch};
+use freshet_uplink::watch;
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::deferred::RemoteEpoch;

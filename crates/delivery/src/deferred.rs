@@ -12,7 +12,8 @@ use bytes::Bytes;
 use freshet_limits::Claim;
 use freshet_protocol::{Epoch, Name};
 use freshet_rows::Changes;
-use tokio::sync::{Mutex, watch};
+use freshet_uplink::watch;
+use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::changes::Survey;

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::{Epoch, ViewId};
-use freshet_uplink::Uplink;
+use freshet_uplink::{Uplink, watch};
 use futures::future::join;
-use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 

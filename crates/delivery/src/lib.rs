@@ -48,8 +48,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::{DEFAULT_TEAM, Epoch, TeamId};
-use freshet_uplink::Uplink;
-use tokio::sync::watch;
+use freshet_uplink::{Uplink, watch};
 
 pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;

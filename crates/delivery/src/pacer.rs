@@ -14,7 +14,7 @@ use std::sync::Mutex;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use tokio::sync::watch;
+use freshet_uplink::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lock;

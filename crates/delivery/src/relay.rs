@@ -10,8 +10,7 @@ use freshet_limits::Claim;
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, TeamId};
 use freshet_rows::Changes;
-use freshet_uplink::Contents;
-use tokio::sync::watch;
+use freshet_uplink::{Contents, watch};
 use tokio::time::timeout;
 
 use crate::channel::{Channel, State};

@@ -16,7 +16,7 @@ use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, ViewError};
 use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
-use tokio::sync::watch;
+use freshet_uplink::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::handover::Handover;

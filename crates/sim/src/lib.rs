@@ -9,8 +9,8 @@
 //!
 //! A `drill` is a run with one long fault, which also times how soon the cluster works around it.
 //!
-//! The same seed gives the same run, down to the last message. That does not hold with the real engine (`sql`), which
-//! measures real time.
+//! The same seed gives the same run, down to the last message, on any machine and at any load. That holds with the real
+//! engine (`sql`) too. [`traced`] gives the digests that show it.
 
 mod calm;
 mod clients;
@@ -22,6 +22,7 @@ mod judge;
 mod model;
 mod scenario;
 mod sql;
+mod trace;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -37,6 +38,7 @@ pub use crate::copy::{join_while_the_store_takes_no_writes, run_beside_a_copy};
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
 pub use crate::sql::{Changed, Forked, Regrouped};
+pub use crate::trace::{Trace, traced};
 use crate::world::{Dice, World};
 
 /// In every kind of run, the seeds from this one on have twins even in the smallest pools.
@@ -57,8 +59,6 @@ pub struct Outcome {
     pub skew_moves: usize,
     /// How many views were stopped for running away, and how often a client found a table stopped.
     pub stops: (usize, usize),
-    /// Of every delivery of a message, with its time.
-    pub digest: u64,
 }
 
 /// Runs one seed, with as many workers as it chooses unless `workers` says. The error says which promise broke.
@@ -247,7 +247,7 @@ fn simulate(
             status = life => status,
         };
 
-        let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);
+        let history = world.recorder.history();
         judge::judge(&world.scenario, &history, &status);
         let (batches, readings) = (history.batches.len(), history.readings.len());
         let is_runaway = |code: &&String| ["cpu_limit_exceeded", "worker_died"].contains(&code.as_str());
@@ -261,7 +261,6 @@ fn simulate(
             has_rested: history.has_rested,
             skew_moves: status.rebalances.iter().filter(|rebalance| rebalance.cause == Cause::Skew).count(),
             stops: (history.failures.values().filter(is_runaway).count(), history.table_stops),
-            digest,
         }
     };
     on_simulated_clock(simulation)
@@ -269,6 +268,7 @@ fn simulate(
 
 /// The error is the message of a panic.
 fn on_simulated_clock<T>(simulation: impl Future<Output = T>) -> Result<T, String> {
+    freshet_dataflow::simulate_clock();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
     catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulation))).map_err(|panic| {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use clap::Parser;
-use freshet_sim::{Changed, Drill, Stall, for_each_seed};
+use freshet_sim::{Changed, Drill, Stall, for_each_seed, traced};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -59,6 +59,9 @@ struct Flags {
     /// How many seeds to run at once
     #[arg(long, default_value_t = 4)]
     threads: usize,
+    /// Print each seed's digests, which must be the same in every run of it
+    #[arg(long)]
+    traces: bool,
     /// Print the log of a single seed, through a filter such as `info` or `freshet_coordinator=debug`
     #[arg(long, conflicts_with = "count")]
     log: Option<String>,
@@ -99,7 +102,15 @@ impl Flags {
             Ok(outcome) => passed.push((seed, outcome)),
             Err(broken) => println!("seed {seed}: {}", broken.replace('\n', " ")),
         };
-        for_each_seed(self.seed..self.seed + self.count, self.threads, |seed| run(seed, self.workers), report);
+        let run = |seed| {
+            if !self.traces {
+                return run(seed, self.workers);
+            }
+            let (outcome, trace) = traced(|| run(seed, self.workers));
+            println!("{seed} has {trace:x?}");
+            outcome
+        };
+        for_each_seed(self.seed..self.seed + self.count, self.threads, run, report);
         passed
     }
 }

@@ -19,6 +19,7 @@ mod retained;
 mod room;
 mod segments;
 mod time;
+pub mod watch;
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -38,7 +39,7 @@ use freshet_store::{Block, Store};
 use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 pub use cluster::{Cluster, Placement};

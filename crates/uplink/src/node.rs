@@ -10,13 +10,14 @@ use freshet_protocol::results::{Answer, Question};
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Epoch, Message, Name, Peer};
 use freshet_store::Store;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::questions::{Action, Audience, Questions};
 use crate::requests::{Requests, Unsent, Waiter};
 use crate::segments::Segments;
 use crate::time::ClusterClock;
+use crate::watch;
 use crate::{Answers, Cluster, Placement, Upload};
 
 /// Between greetings to the leader, and between attempts to ask a worker that could not be asked.

@@ -25,6 +25,7 @@ pub use self::flight::Flight;
 pub use self::limits::Room;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role, is_new_minute};
+use crate::clock;
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
@@ -204,9 +205,9 @@ impl<'a> Run<'a> {
         let bytes = records.iter().map(|record| record.bytes.len()).sum();
         self.circuit.frontiers.note_received((self.circuit.vertices[vertex].stage, vertex), bytes);
         self.probe.reads.add_items(records.len(), bytes);
-        let began = Instant::now();
+        let began = clock::now();
         self.apply(vertex, records, state, history)?;
-        self.circuit.costs.attribution.charge_records(records, self.flight.local_vnode, began.elapsed());
+        self.circuit.costs.attribution.charge_records(records, self.flight.local_vnode, clock::now() - began);
         Ok(())
     }
 
@@ -365,7 +366,7 @@ impl<'a> Run<'a> {
     }
 
     fn switch(&mut self, next: Option<usize>) -> Option<usize> {
-        let now = Instant::now();
+        let now = clock::now();
         let (vertex, since) = std::mem::replace(&mut self.running, next.map(|next| (next, now)))?;
         self.circuit.costs.charge(vertex, now - since);
         Some(vertex)

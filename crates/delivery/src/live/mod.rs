@@ -31,8 +31,8 @@ use freshet_live::Query;
 use freshet_plan::{Column, Expr, Plan, Relation};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_uplink::watch;
 use futures::future::BoxFuture;
-use tokio::sync::watch;
 use tokio::time::Instant;
 
 pub(crate) use arrangements::Arrangements;

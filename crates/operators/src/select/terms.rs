@@ -1,7 +1,7 @@
 //! The distinct expressions of a node, and what it remembers of them from one chunk to the next.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, ArrayRef};
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type};
@@ -95,8 +95,8 @@ pub(super) struct Compiled {
     pub split: Option<Box<Split>>,
     /// The last small dictionaries that it was evaluated for, and the results.
     last: RefCell<Option<(Arrays, Arc<Evaluated>)>>,
-    /// The address of the last dictionary that it has met, and what the rows with that one have cost.
-    spent: Cell<(usize, usize)>,
+    /// The last dictionary that it has met, and what the rows with that one have cost. A bare address could be reused.
+    spent: Cell<Option<(Weak<dyn Array>, usize)>>,
     dictionaries: Memo<Coding, RefCell<Dictionary>>,
     /// The [size](Dictionary::size) of the largest of those.
     codes_max: Cell<usize>,
@@ -123,9 +123,10 @@ impl Compiled {
         }
         // A dictionary may gain a value at any time. So it is evaluated only once its rows have cost as much as that would.
         let inputs: Arrays = inputs.cloned().collect();
-        let (len, address, (former, spent)) = (inputs[0].len(), Arc::as_ptr(&inputs[0]).addr(), self.spent.get());
-        let spent = rows + EVALUATION_ROWS + if address == former { spent } else { 0 };
-        self.spent.set((address, spent));
+        let (len, dictionary) = (inputs[0].len(), Arc::downgrade(&inputs[0]));
+        let earlier = self.spent.take().filter(|(former, _)| former.ptr_eq(&dictionary));
+        let spent = rows + EVALUATION_ROWS + earlier.map_or(0, |(_, spent)| spent);
+        self.spent.set(Some((dictionary, spent)));
         if len > rows.max(spent.min(LASTING_VALUES_MAX)) {
             return None;
         }

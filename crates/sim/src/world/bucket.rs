@@ -22,6 +22,7 @@ use object_store::{
 use tokio::time::sleep;
 
 use super::{Dice, Host};
+use crate::trace;
 
 /// The longest that a request can linger before it takes effect. It outlasts the simulated horizons of collection.
 pub const LATE_MAX: Duration = Duration::from_secs(16);
@@ -182,6 +183,7 @@ fn unused<T>() -> Result<T> {
 #[async_trait]
 impl ObjectStore for Client {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        payload.iter().for_each(|bytes| trace::note_contents(|| bytes));
         let path = path.clone();
         self.request(self.fate(true), |objects| async move {
             let outcome = objects.put_opts(&path, payload, options).await;

@@ -14,6 +14,7 @@ use freshet_protocol::{Address, Message, Peer};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::{Dice, Host};
+use crate::trace;
 
 /// As in the real transport.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,8 +42,6 @@ pub struct Fabric {
     processes: Vec<Process>,
     connections: Vec<Connection>,
     packets: u64,
-    /// Of who got what when. Two runs with one digest are the same run.
-    pub digest: u64,
     started: Instant,
 }
 
@@ -98,7 +97,7 @@ impl Wires {
     pub fn new(dice: Dice, latency: Duration) -> Wires {
         let (jitter, cuts, dark, listeners, processes, connections) = Default::default();
         let (link_delays, firewalls, lasting_firewalls) = Default::default();
-        let (packets, digest, started) = (0, 0, Instant::now());
+        let (packets, started) = (0, Instant::now());
         let fabric = Fabric {
             dice,
             latency,
@@ -112,7 +111,6 @@ impl Wires {
             processes,
             connections,
             packets,
-            digest,
             started,
         };
         Wires(Arc::new(Mutex::new(fabric)))
@@ -245,8 +243,7 @@ impl Fabric {
             }
             let ((_, number), (id, side, packet)) = first.remove_entry();
             let peer = self.connections[id].ends[side].peer.clone();
-            let facts = [number, id as u64, (now - self.started).as_millis() as u64].map(u64::to_le_bytes);
-            self.digest = xxhash_rust::xxh3::xxh3_64_with_seed(facts.as_flattened(), self.digest);
+            trace::note_timing([number, id as u64, (now - self.started).as_millis() as u64]);
             match packet {
                 _ if process.peers.get(&peer) != Some(&id) => {}
                 Packet::Message(_) if self.connections[id].broken => {}
@@ -268,6 +265,8 @@ struct Socket {
 
 impl Transport for Socket {
     fn send(&mut self, peer: &Peer, message: Message) {
+        tracing::trace!(?peer, sent = ?message);
+        trace::note_contents(|| postcard::to_stdvec(&message).expect("any message can be encoded"));
         let mut fabric = self.wires.fabric();
         let connection = match (fabric.processes[self.id].peers.get(peer), peer) {
             (Some(&connection), _) => connection,

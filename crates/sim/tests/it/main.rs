@@ -1,4 +1,6 @@
 //! To see why a seed fails: `cargo run --release -p freshet-sim -- SEED --log info`, with `--drill` for a drill.
+//!
+//! With `--nocapture`, each seed prints its digests. Those of two runs must be the same, or a test could fail by chance.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -7,14 +9,24 @@ use std::thread::available_parallelism;
 use freshet_sim::{
     DRILLS, Drill, for_each_seed, join_while_the_store_takes_no_writes, run, run_beside_a_copy, run_mixed,
     run_with_changes, run_with_forks, run_with_pools, run_with_runaways, run_with_skew, run_with_spilling,
-    run_with_sql, run_with_stops, run_with_teams,
+    run_with_sql, run_with_stops, run_with_teams, traced,
 };
 
-fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
-    let mut failures = Vec::new();
-    for_each_seed(seeds, available_parallelism().map_or(1, usize::from).min(8), run, |seed, outcome| {
-        failures.extend(outcome.err().map(|broken| format!("seed {seed}: {broken}")));
-    });
+fn assert_all_pass<T>(
+    seeds: impl IntoIterator<Item = u64, IntoIter: Send>,
+    run: impl Fn(u64) -> Result<T, String> + Sync,
+) {
+    let (mut failures, test) = (Vec::new(), std::thread::current());
+    let threads = available_parallelism().map_or(1, usize::from).min(8);
+    for_each_seed(
+        seeds.into_iter(),
+        threads,
+        |seed| traced(|| run(seed)),
+        |seed, (outcome, trace)| {
+            println!("{} {seed} has {trace:x?}", test.name().unwrap_or_default());
+            failures.extend(outcome.err().map(|broken| format!("seed {seed}: {broken}")));
+        },
+    );
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
@@ -53,7 +65,7 @@ fn every_promise_holds_while_vnodes_move_for_their_load() {
 fn every_promise_holds_beside_runaway_views_and_poison() {
     assert_all_pass(0..100, |seed| run_with_runaways(seed, None));
     // A leader whose clock is hours ahead takes over while a pool is behind.
-    run_with_runaways(473, None).unwrap();
+    assert_all_pass([473], |seed| run_with_runaways(seed, None));
 }
 
 #[test]
@@ -99,7 +111,7 @@ fn a_sink_gets_each_epochs_changes_of_a_view_that_is_forked_off() {
 fn every_promise_holds_with_twins_beside_runaway_views() {
     assert_all_pass(twin_seeds(60), |seed| run_with_runaways(seed, None));
     // One entry closes a twin and sends a status.
-    run_with_runaways(1000011020, None).unwrap();
+    assert_all_pass([1000011020], |seed| run_with_runaways(seed, None));
 }
 
 #[test]
@@ -155,7 +167,7 @@ fn a_gateway_that_waits_for_a_log_entry_names_the_store() {
 
 #[test]
 fn slow_store_delays_leader() {
-    [7404227, 7405189].into_iter().for_each(|seed| is_timely(Drill::of(seed), seed).unwrap());
+    assert_all_pass([7404227, 7405189], |seed| is_timely(Drill::of(seed), seed));
 }
 
 #[test]
@@ -194,7 +206,7 @@ fn a_view_that_explodes_after_a_crash_is_stopped_at_once() {
 
 #[test]
 fn an_erratic_link_and_hung_uploads_are_found_in_time() {
-    [30902, 53626, 53678, 27809].into_iter().for_each(|seed| is_timely(Drill::of(seed), seed).unwrap());
+    assert_all_pass([30902, 53626, 53678, 27809], |seed| is_timely(Drill::of(seed), seed));
 }
 
 /// The time is simulated, so this judges the protocol and not the machine.
@@ -210,11 +222,45 @@ fn faults_that_can_be_seen_do_not_wait_for_a_longer_timeout() {
     }
 }
 
+/// One of the two runs has a new thread, and the other a thread that may have run other seeds before.
+fn assert_replays<T: 'static>(seeds: &[u64], run: fn(u64) -> Result<T, String>) {
+    let timing = move |seed| traced(|| run(seed)).1.timing;
+    let twice = |seed| {
+        let elsewhere = std::thread::spawn(move || timing(seed));
+        (timing(seed), elsewhere.join().unwrap())
+    };
+    let mut runs = Vec::new();
+    for_each_seed(seeds.iter().copied(), 2, twice, |seed, timings| runs.push((seed, timings)));
+    assert!(runs.iter().all(|(_, (first, second))| first == second), "two runs of a seed differ: {runs:?}");
+    assert_ne!(runs[0].1, runs[1].1);
+}
+
+const REPLAYED_SEEDS: [u64; 2] = [2, freshet_sim::TWIN_SEEDS + 2];
+
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..12 {
-        let elsewhere = std::thread::spawn(move || run(seed, Some(4)));
-        assert_eq!(run(seed, Some(4)), elsewhere.join().unwrap());
-    }
-    assert_ne!(run(0, Some(4)), run(1, Some(4)));
+    assert_replays(&Vec::from_iter(0..12), |seed| run(seed, Some(4)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_pools(seed, Some(4)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_runaways(seed, Some(4)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_spilling(seed, Some(4)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_mixed(seed, Some(4)));
+    assert_replays(&REPLAYED_SEEDS, |seed| freshet_sim::drill(seed, Some(4)));
+    assert_replays(&REPLAYED_SEEDS, run_with_skew);
+    assert_replays(&REPLAYED_SEEDS, run_beside_a_copy);
+    assert_replays(&REPLAYED_SEEDS, join_while_the_store_takes_no_writes);
+}
+
+#[test]
+fn a_seed_replays_exactly_on_the_real_engine() {
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_sql(seed, Some(3)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_changes(seed, Some(3)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_stops(seed, Some(3)));
+    assert_replays(&REPLAYED_SEEDS, |seed| freshet_sim::run_with_sinks(seed, Some(3)));
+}
+
+#[test]
+fn a_seed_replays_exactly_with_teams_and_forks() {
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_teams(seed, Some(3)));
+    assert_replays(&REPLAYED_SEEDS, |seed| run_with_forks(seed, Some(3)));
+    assert_replays(&REPLAYED_SEEDS, |seed| freshet_sim::run_with_forks_and_sinks(seed, Some(3)));
 }
