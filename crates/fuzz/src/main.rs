@@ -8,6 +8,8 @@ use freshet_fuzz::postgres::Server;
 use freshet_fuzz::workloads::{self, Scale, Workload};
 use freshet_fuzz::{decoders, expressions, queries};
 
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Runs a fuzzer over a range of seeds, or a workload, and prints what it finds.
 #[derive(Parser)]
 enum Command {
@@ -101,23 +103,22 @@ impl Script {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
+    let start = || Server::start_with_timeout(STATEMENT_TIMEOUT);
     let report = match Command::parse() {
-        Command::Queries(seeds) => queries::run(&seeds.campaign(), &Server::start()?),
-        Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
-        Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
-        Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &Server::start()?),
-        Command::Retentions(seeds) => queries::run_retentions(&seeds.campaign(), &Server::start()?),
-        Command::EventTime(seeds) => queries::run_event_time(&seeds.campaign(), &Server::start()?),
-        Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &Server::start()?),
-        Command::Rules(seeds) => queries::run_rules(&seeds.campaign(), &Server::start()?),
-        Command::Times(seeds) => queries::run_times(&seeds.campaign(), &Server::start()?),
-        Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),
-        Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &Server::start()?),
-        Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),
+        Command::Queries(seeds) => queries::run(&seeds.campaign(), &start()?),
+        Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &start()?),
+        Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &start()?),
+        Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &start()?),
+        Command::Retentions(seeds) => queries::run_retentions(&seeds.campaign(), &start()?),
+        Command::EventTime(seeds) => queries::run_event_time(&seeds.campaign(), &start()?),
+        Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &start()?),
+        Command::Rules(seeds) => queries::run_rules(&seeds.campaign(), &start()?),
+        Command::Times(seeds) => queries::run_times(&seeds.campaign(), &start()?),
+        Command::Large(seeds) => queries::run_large(&seeds.campaign(), &start()?),
+        Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &start()?),
+        Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &start()?),
         Command::Decoders { seeds, only } => decoders::run(&seeds.campaign(), only.as_deref()),
-        Command::Answers { script, cluster } => {
-            workloads::compare(&script.read()?, script.scale, &cluster, &Server::start()?)
-        }
+        Command::Answers { script, cluster } => workloads::compare(&script.read()?, script.scale, &cluster, &start()?),
         Command::Costs(script) => return workloads::measure(&script.read()?, script.scale).map(|()| ExitCode::SUCCESS),
     }?;
     println!("{report}");

@@ -15,8 +15,7 @@ use crate::cells::Row;
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
-const SETTINGS: &[&str] =
-    &["listen_addresses=", "fsync=off", "synchronous_commit=off", "jit=off", "timezone=UTC", "statement_timeout=2s"];
+const SETTINGS: &[&str] = &["listen_addresses=", "fsync=off", "synchronous_commit=off", "jit=off", "timezone=UTC"];
 
 pub struct Server {
     process: Child,
@@ -25,7 +24,14 @@ pub struct Server {
 
 impl Server {
     /// Uses the programs in `$POSTGRES_BIN`, or else those of the oldest version that Debian's packages installed.
+    ///
+    /// A statement may take any time, so a seed has the same outcome however busy the machine is.
     pub fn start() -> anyhow::Result<Self> {
+        Self::start_with_timeout(Duration::ZERO)
+    }
+
+    /// For a campaign on new seeds, in which PostgreSQL would take hours for some queries.
+    pub fn start_with_timeout(statement_timeout: Duration) -> anyhow::Result<Self> {
         let installed =
             || std::fs::read_dir("/usr/lib/postgresql").ok()?.flatten().map(|entry| entry.path().join("bin")).min();
         let programs = std::env::var_os("POSTGRES_BIN").map(PathBuf::from).or_else(installed);
@@ -47,7 +53,8 @@ impl Server {
         let locale = ["--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8"];
         let initdb = command("initdb").args(locale).args(["--username=fuzz", "--no-sync"]).output()?;
         ensure!(initdb.status.success(), "initdb failed: {}", String::from_utf8_lossy(&initdb.stderr));
-        let settings = SETTINGS.iter().flat_map(|setting| ["-c", setting]);
+        let timeout = format!("statement_timeout={}", statement_timeout.as_millis());
+        let settings = SETTINGS.iter().copied().chain([&*timeout]).flat_map(|setting| ["-c", setting]);
         let process =
             command("postgres").arg("-k").arg(directory.path()).args(settings).stderr(Stdio::null()).spawn()?;
         Ok(Self { process, directory })

@@ -65,6 +65,16 @@ pub async fn restart_after(world: &World, storm: impl Future<Output = ()>) {
     }
 }
 
+pub fn describe_teams(world: &World) -> String {
+    let Some(status) = world.status() else { return "there is no leader".into() };
+    let describe = |team: &TeamStatus| {
+        let TeamStatus { name, state, lag_ms, load, workers, .. } = team;
+        let backfill = if team.is_building { " in a backfill" } else { "" };
+        format!("{name} is {state:?}{backfill}, {lag_ms} ms behind, with {load:.1} of {workers} workers busy")
+    };
+    Vec::from_iter(status.teams.iter().map(describe)).join("; ")
+}
+
 fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String> {
     let status = world.status().ok_or("there is no leader")?;
     let is_fresh = |epoch: u64| epoch + LAG_EPOCHS_MAX >= status.sealed_epoch.0;

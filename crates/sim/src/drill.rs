@@ -113,7 +113,7 @@ impl Drill {
 
     /// Seeds take turns among the drills.
     pub fn of(seed: u64) -> Drill {
-        DRILLS[seed as usize % DRILLS.len()]
+        DRILLS[(seed % crate::VARIATION) as usize % DRILLS.len()]
     }
 
     /// As promised: two seconds for a planned change, and five for a failure.

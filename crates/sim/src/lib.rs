@@ -41,8 +41,14 @@ pub use crate::sql::{Changed, Forked, Regrouped};
 pub use crate::trace::{Trace, traced};
 use crate::world::{Dice, World};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// In every kind of run, the seeds from this one on have twins even in the smallest pools.
 pub const TWIN_SEEDS: u64 = 1_000_000_000;
+/// Seeds that differ by a multiple of this have the same scenario and the same storm, but other delays. That helps to find a
+/// race again after a change to the code has hidden it.
+pub const VARIATION: u64 = 1_000_000_000_000;
 
 /// A run in which every promise held.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -175,11 +181,13 @@ fn simulate_real_engine<T>(
     on_simulated_clock(async {
         tracing::info!(?scenario);
         let (panics, mut panicked) = mpsc::channel(1);
-        let world = &World::new(scenario, dice.fork(), panics);
+        let world = &World::new(scenario, dice.fork_for_delays(), panics);
         tokio::select! {
             biased;
             Some(panic) = panicked.recv() => resume_unwind(panic),
-            () = calm::restart_after(world, faults::storm(world, dice.fork())) => panic!("the cluster does not recover"),
+            () = calm::restart_after(world, faults::storm(world, dice.fork())) => {
+                panic!("the cluster does not recover: {}", calm::describe_teams(world))
+            }
             outcome = client(world, dice.fork()) => outcome,
         }
     })
@@ -228,7 +236,7 @@ fn simulate(
     let simulation = async {
         tracing::info!(?scenario);
         let (panics, mut panicked) = mpsc::channel(1);
-        let world = &World::new(scenario, dice.fork(), panics);
+        let world = &World::new(scenario, dice.fork_for_delays(), panics);
 
         let produce = |number| clients::produce(world, format!("p{number}").into(), dice.fork());
         let producers = join_all((1..=world.scenario.producers).map(produce));

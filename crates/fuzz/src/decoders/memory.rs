@@ -1,10 +1,11 @@
 //! An allocator that notes the most that each thread has held. An untouched huge block would otherwise go unnoticed here,
 //! and abort a process that has less address space.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
 use freshet_limits::{CountingAllocator, held_bytes};
+use mimalloc::MiMalloc;
 
 thread_local! {
     static PEAK: Cell<isize> = const { Cell::new(0) };
@@ -17,17 +18,17 @@ pub(super) fn peak_bytes<T>(work: impl FnOnce() -> T) -> (T, usize) {
     (result, (PEAK.replace(PEAK.get().max(outer)) - before) as usize)
 }
 
-struct Watched(CountingAllocator<System>);
+struct Watched(CountingAllocator<MiMalloc>);
 
 #[global_allocator]
-static ALLOCATOR: Watched = Watched(CountingAllocator(System));
+static ALLOCATOR: Watched = Watched(CountingAllocator(MiMalloc));
 
 fn note(block: *mut u8) -> *mut u8 {
     PEAK.set(PEAK.get().max(held_bytes()));
     block
 }
 
-// SAFETY: every call goes to the system's allocator as it came.
+// SAFETY: every call goes to mimalloc as it came.
 unsafe impl GlobalAlloc for Watched {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note(unsafe { self.0.alloc(layout) })

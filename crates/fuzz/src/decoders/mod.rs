@@ -10,9 +10,10 @@ mod protobuf;
 mod sql;
 mod stored;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::ensure;
+use freshet_net::thread_cpu_time;
 use rand::prelude::*;
 
 use crate::campaign::{Campaign, Report, Tally, catch};
@@ -37,7 +38,7 @@ const DECODERS: &[(&str, Attempt)] = &[
     ("catalog", stored::catalog),
 ];
 
-/// Generous, since the machine may be busy: the inputs are at most a few hundred kilobytes.
+/// It is CPU time, so that a busy machine changes no verdict. The inputs are at most a few hundred kilobytes.
 const TIME_MAX: Duration = Duration::from_secs(20);
 const HELD_BYTES_MAX: usize = freshet_formats::DECODED_BYTES_MAX;
 
@@ -63,12 +64,13 @@ pub fn run(campaign: &Campaign, only: Option<&str>) -> anyhow::Result<Report> {
 }
 
 fn judge(name: &str, attempt: Attempt, seed: u64, tally: &mut Tally) -> Option<String> {
-    let start = Instant::now();
+    let start = thread_cpu_time();
     let (outcome, peak) = memory::peak_bytes(|| catch(|| attempt(&mut SmallRng::seed_from_u64(seed))));
+    let time = thread_cpu_time() - start;
     let fault = match outcome {
         Err(panic) => panic,
         Ok(_) if peak > HELD_BYTES_MAX => format!("it held {peak} bytes at once"),
-        Ok(_) if start.elapsed() > TIME_MAX => format!("it took {:?}", start.elapsed()),
+        Ok(_) if time > TIME_MAX => format!("it took {time:?}"),
         Ok(is_accepted) => {
             tally.add(format!("{name}: {}", if is_accepted { "accepted" } else { "refused" }), 1);
             return None;

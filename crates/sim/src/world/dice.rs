@@ -7,14 +7,21 @@ use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::VARIATION;
+
 pub struct Dice {
     generator: SmallRng,
     pub seed: u64,
+    variation: u64,
 }
 
 impl Dice {
     pub fn new(seed: u64) -> Dice {
-        Dice { generator: SmallRng::seed_from_u64(seed), seed }
+        Dice { variation: seed / VARIATION, ..Dice::unvaried(seed % VARIATION) }
+    }
+
+    fn unvaried(seed: u64) -> Dice {
+        Dice { generator: SmallRng::seed_from_u64(seed), seed, variation: 0 }
     }
 
     pub fn seed(&mut self) -> u64 {
@@ -23,7 +30,12 @@ impl Dice {
 
     /// Dice of their own for one part of the world, so that its throws don't shift those of the others.
     pub fn fork(&mut self) -> Dice {
-        Dice::new(self.seed())
+        Dice::unvaried(self.seed())
+    }
+
+    /// As [`Dice::fork`], but they differ with each [`VARIATION`] of the seed.
+    pub fn fork_for_delays(&mut self) -> Dice {
+        Dice::unvaried(self.seed() ^ self.variation)
     }
 
     pub fn chance(&mut self, probability: f64) -> bool {
