@@ -19,12 +19,15 @@ sys.dont_write_bytecode = True
 sys.path.append(str(HERE.parent / "cases"))
 
 import appearances  # noqa: F401 (it adds its scenarios)
+import deploys  # noqa: F401 (it adds its scenarios)
 import egress  # noqa: F401 (it adds its scenarios)
 import hardships  # noqa: F401 (it adds its scenarios)
 import judge
 import record
 import recoveries  # noqa: F401 (it adds its scenarios, and those of edges.py and corners.py)
+import reshaping  # noqa: F401 (it adds its scenarios)
 import rig
+import times  # noqa: F401 (it adds its scenarios)
 import transactions  # noqa: F401 (it adds its scenario)
 import twins  # noqa: F401 (it adds its scenarios)
 from scenarios import SCENARIOS

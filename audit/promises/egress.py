@@ -62,6 +62,12 @@ def judge_rows(run, promises, oracle, name, view, epoch, held):
     return run.check(promises, dict.__eq__(held, right), lambda: f"{name}: {view} at epoch {epoch}: {difference(held, right)}")
 
 
+def judge_parquet(run, view, rows):
+    first_of_each(run, "Parquet", [(row["_id"], row) for row in rows], may_repeat=False)
+    changes = [(row["_epoch"], tuple(value for name, value in row.items() if name[0] != "_"), row["_diff"]) for row in rows]
+    judge_changes(run, "Parquet", view, changes)
+
+
 def of_envelopes(envelopes):
     sides = [("before", -1), ("after", 1)]
     return [(epoch, tuple(it[side].values()), count) for epoch, it in envelopes for side, count in sides if it[side]]
@@ -128,8 +134,7 @@ def sinks(run, rng):
 
         def end_load():
             sleep(3)
-            run.stopping = True
-            assert until(lambda: not any(producer.is_alive() for producer in run.producers), 90)
+            run.end_load()
             run.check("P112", have_sent(cluster), lambda: f"the sinks do not catch up: {show_sinks(cluster)}")
 
         def upserted():
@@ -144,8 +149,7 @@ def sinks(run, rng):
         run.check("P116", 0 < len(at_swap) < 500 and not unchanged, f"the replacement sent {len(at_swap)} events")
         records = [json.loads(value) for _, _, value in first_of_each(run, "Kafka", broker.records("changes"), may_repeat=True)]
         judge_changes(run, "Kafka", "by_port", of_envelopes((it["source"]["epoch"], it) for it in records))
-        rows = first_of_each(run, "Parquet", [(row["_id"], row) for row in parquet_rows(files)], may_repeat=False)
-        judge_changes(run, "Parquet", "kinds", [(row["_epoch"], (row["port"], row["kind"]), row["_diff"]) for _, row in rows])
+        judge_parquet(run, "kinds", parquet_rows(files))
         oracle = Oracle(run)
         readings.append(tables_of(postgres))
         for epoch, tables in readings:
