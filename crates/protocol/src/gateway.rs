@@ -245,7 +245,7 @@ pub struct TeamRules {
     pub replicates: bool,
     /// Its views that read a table with a retention.
     pub forgetful: Vec<crate::kept::Forgetful>,
-    /// The tables whose input it is not sent.
+    /// The tables whose input it is not sent, except for batches with late rows.
     pub ignored: std::collections::BTreeSet<TableId>,
     /// While it is being split off its pool's first team, which still serves all its views: the share of that team's
     /// work that it is expected to take.

@@ -16,7 +16,7 @@ use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::{DROPPED, StoppedTable};
 use freshet_protocol::team::{Replica, Twin};
-use freshet_protocol::work::{BuildStep, Work};
+use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,7 @@ impl<'a> ReplicaLedger<'a> {
     pub fn admitted_work(&self, epoch: Epoch) -> Cow<'a, Work> {
         let (mut own, whole) = (self.work(epoch), self.ledger.work(epoch));
         if let Some((_, ignored)) = self.state.ignored.range(..=own.catalog.version).next_back() {
-            own.to_mut().inputs.extend(whole.inputs.iter().filter(|input| ignored.contains(&input.table)));
+            own.to_mut().inputs.extend(whole.inputs.iter().filter(|input| is_left_out(input, ignored)));
         }
         own
     }
@@ -224,14 +224,19 @@ impl<'a> ReplicaLedger<'a> {
         }
         let ignored = self.state.ignored.range(..=own.catalog.version).next_back().map(|(_, tables)| tables);
         let has_ended = self.is_closing() && work.epoch >= self.state.emptied;
-        let is_ignored = |table| has_ended || ignored.is_some_and(|ignored| ignored.contains(&table));
-        if own.inputs.iter().any(|input| is_ignored(input.table)) {
+        let is_ignored = |input: &Input| has_ended || ignored.is_some_and(|ignored| is_left_out(input, ignored));
+        if own.inputs.iter().any(is_ignored) {
             let own = own.to_mut();
-            own.inputs.retain(|input| !is_ignored(input.table));
+            own.inputs.retain(|input| !is_ignored(input));
             own.quiet = own.inputs.is_empty() && own.build.is_none();
         }
         own
     }
+}
+
+/// A team gets the batches with late rows even of a table that it ignores. Queries and backfills read those rows from its state.
+fn is_left_out(input: &Input, ignored: &BTreeSet<TableId>) -> bool {
+    input.watermark.is_none() && ignored.contains(&input.table)
 }
 
 impl Ledger {
@@ -486,7 +491,7 @@ impl Ledger {
 mod tests {
     use freshet_protocol::control::Identity;
     use freshet_protocol::gateway::TableRules;
-    use freshet_protocol::work::{Input, Operation, Slice};
+    use freshet_protocol::work::{Operation, Slice};
     use freshet_protocol::{Extent, Kind, ObjectKey};
 
     use super::*;

@@ -55,6 +55,22 @@ async fn a_frozen_pool_holds_up_only_those_who_read_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pool_has_the_late_rows_of_a_table_that_none_of_its_views_read() {
+    let it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!(
+        "CREATE MATERIALIZED VIEW own WITH (pool = 'adhoc') AS {QUERY};
+         CREATE TABLE scans (id INT, at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 hour')"
+    ))
+    .await;
+    it.sql("INSERT INTO scans VALUES (1, '2025-03-02')").await;
+    it.sql("INSERT INTO scans VALUES (2, '2025-03-01'), (3, '2025-03-02')").await;
+    let view = "CREATE MATERIALIZED VIEW every_scan WITH (pool = 'adhoc') AS
+                SELECT id, false AS is_late FROM scans UNION ALL SELECT id, true FROM scans_late;
+                SELECT * FROM every_scan ORDER BY id";
+    assert_eq!(json!(it.client.sql(view).await.unwrap().rows), json!([[1, false], [2, true], [3, false]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_view_in_two_pools_is_served_while_either_is_dead() {
     let mut it = Loaded::start(&["east", "west"]).await;
     it.sql(&format!("CREATE MATERIALIZED VIEW twice WITH (pool = 'east,west') AS {QUERY}")).await;
