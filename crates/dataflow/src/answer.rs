@@ -20,7 +20,8 @@ use crate::unfinished::changes::Unjournaled;
 
 /// A page ends with the vnode that takes it past this. A gateway holds one from every worker at once.
 const PAGE_BYTES: usize = 512 << 10;
-/// A page of which little passes a sieve goes on until it has read this many pages' worth, which takes a millisecond or two.
+/// A page of which little passes a sieve goes on until it has read this many pages' worth, which takes a few milliseconds.
+/// Rows on disk take far longer, and each stage of an epoch may wait for a page, so of those it reads only one page's worth.
 const SIEVED_PAGES_MAX: usize = 16;
 
 /// It costs by what this worker has to say and not by the number of views, since in a large cluster it has little.
@@ -173,7 +174,9 @@ pub fn contents(
         Some(None) => return Reply::TooOld,
         Some(Some(sieve)) => {
             let (mut page, mut next) = (sieve.page(), Some(from));
-            for _ in 0..SIEVED_PAGES_MAX {
+            let is_on_disk = |lane: &mut Lane| lane.state.tables(node_of(&lane.catalog, source), epoch).have_spilled();
+            let pages_max = if lanes.iter_mut().any(is_on_disk) { 1 } else { SIEVED_PAGES_MAX };
+            for _ in 0..pages_max {
                 let Some(from) = next.filter(|_| page.bytes() < PAGE_BYTES) else { break };
                 next = scan_page(lanes, source, epoch, from, |row, count| page.offer(row, count));
             }

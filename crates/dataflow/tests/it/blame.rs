@@ -19,6 +19,7 @@ fn on_all_processors(check: impl Fn(&mut Local)) {
     let tables = ["", "WITH (retention = '1 hour')"];
     for ((step, options), seed) in STEPS.into_iter().flat_map(|step| tables.map(|it| (step, it))).zip(0..) {
         println!("steps of {step:?}, and a table {options}");
+        // An exploding join is costly at an eighth of the limit.
         let mut local = Local::supervised(2, seed, 8 * LIMIT, step);
         local.define(&format!("CREATE TABLE f (id INT, port INT, x BIGINT) {options}"));
         local.settle();

@@ -1,11 +1,13 @@
 use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
+use freshet_plan::Type;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{OnError, Question, Reply, Source};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::Changes;
+use freshet_rows::lookup::{Lookup, Sieve};
 
 use crate::Sql;
 
@@ -92,6 +94,28 @@ fn a_page_of_an_older_epoch_is_small_although_its_rows_have_been_deleted_since()
                 bytes_max: u64::MAX,
             });
             assert!(matches!(reply, Reply::Contents { rows, next: Some(_), .. } if rows.len() < 600 << 10));
+        }
+    }
+}
+
+#[test]
+fn a_sieve_reads_further_than_a_page_only_in_memory() {
+    let sieve = Sieve { types: vec![Type::Int4, Type::Int8], lookup: Lookup::default(), columns: Vec::new() };
+    for (mut local, is_on_disk) in [(Local::new(1, 0), false), (Local::spilling(1, 0), true)] {
+        local.define("CREATE TABLE t (k INT PRIMARY KEY, v BIGINT)");
+        local.insert("t", &(0..60_000).map(|k| [k, i64::MAX]).collect::<Vec<_>>());
+        let (epoch, source) = (local.seal(), Source::Table(local.table("t")));
+        local.checkpoint();
+        for engine in local.engines() {
+            let [plain_end, sieved_end] = [None, Some(sieve.encode().into())].map(|sieve| {
+                let (from, on_error, bytes_max) = (Vnode(0), OnError::Refuse, u64::MAX);
+                match engine.answer(&Question::Contents { sieve, source, epoch, from, on_error, bytes_max }) {
+                    Reply::Contents { next, .. } => next,
+                    other => panic!("{other:?}"),
+                }
+            });
+            assert!(plain_end.is_some());
+            assert_eq!(sieved_end, plain_end.filter(|_| is_on_disk));
         }
     }
 }
