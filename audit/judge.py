@@ -1,5 +1,6 @@
 """Checks a record against the promises: every message and every SELECT, at its own epoch."""
 from collections import Counter
+from datetime import datetime
 
 from oracle import NEVER, Oracle, decode
 from record import View
@@ -56,10 +57,16 @@ def shifts_seen(record):
     return {tuple(row) for content in contents for row in content.get("rows", []) + content.get("put", [])}
 
 
+def times_seen(record):
+    messages = (message for stream in record.streams for _, message in stream.messages)
+    contents = ((message["epoch"], message["views"]["clock"]) for message in messages if "clock" in message.get("views", ()))
+    return {epoch: datetime.fromisoformat(time) for epoch, content in contents for time, in content.get("rows", []) + content.get("put", [])}
+
+
 class Judge:
     def __init__(self, record, folder):
         self.record = record
-        self.oracle = Oracle(record.batches, shifts_seen(record), folder)
+        self.oracle = Oracle(record.batches, shifts_seen(record), times_seen(record), record.late_ids, folder)
         self.batch_of = {batch.epoch: batch for batch in record.batches}
         self.clock = {}  # now() at each epoch, as the first subscriber to that epoch saw it.
         self.versions = {}  # The definition of the replaced views at each epoch, as its first subscriber saw it.

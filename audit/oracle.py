@@ -13,6 +13,7 @@ import duckdb
 from workload import COLUMNS, KEYS, LATENESS, WATERMARKED
 
 NEVER = 1 << 60
+SURELY_PRESENT = timedelta(seconds=30)  # A row that is up to a minute ahead when it reaches its gateway moves the watermark.
 
 
 def settle_contests(batches, seen):
@@ -39,21 +40,30 @@ def keyed_history(batches, width):
     return history
 
 
-def split_by_watermark(batches):
-    """The histories of a table and of its late rows."""
-    timely, late, greatest = [], [], datetime.min + LATENESS
+def split_by_watermark(batches, clock, late_ids):
+    """The histories of a table and of its late rows.
+
+    If the cluster's clock is behind, a row moves the watermark no further than its epoch's time, or not at all. A subscriber sees
+    the times of most epochs only, so then there is a least and a greatest watermark. Between them, `late_ids` decides.
+    """
+    timely, late = [], []
+    least = greatest = datetime.min + LATENESS
     for epoch, group in itertools.groupby(batches, lambda batch: batch.epoch):
-        watermark = greatest - LATENESS
+        lowest, highest = least - LATENESS, greatest - LATENESS
+        now = max((time for seen, time in clock.items() if seen <= epoch), default=datetime.min)
         for row in (row for batch in group for row in batch.rows):
             time = row[2] and datetime.fromisoformat(row[2])
+            watermark = highest if late_ids is None or row[0] in late_ids else lowest
             (late if time and time < watermark else timely).append([epoch, NEVER, *row])
             if time and time < datetime.now() + timedelta(days=30):
                 greatest = max(greatest, time)
+            if time and time < now + SURELY_PRESENT:
+                least = max(least, min(time, now))
     return timely, late
 
 
 class Oracle:
-    def __init__(self, batches, shifts_seen, folder):
+    def __init__(self, batches, shifts_seen, clock, late_ids, folder):
         self.db = duckdb.connect(config={"threads": 1})
         self.epochs = {}  # For each table, the epochs that changed it.
         self.answers = {}
@@ -65,7 +75,7 @@ class Oracle:
             if table in KEYS:
                 histories = [keyed_history(own, KEYS[table])]
             elif table in WATERMARKED:
-                histories = split_by_watermark(own)
+                histories = split_by_watermark(own, clock, late_ids)
             else:
                 histories = [[[batch.epoch, NEVER, *row] for batch in own for row in batch.rows]]
             for name, history in zip([table, f"{table}_late"], histories):

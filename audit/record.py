@@ -65,6 +65,7 @@ class Record:
         self.blackouts = []
         self.clocks_agree = True  # Otherwise spans of time, as in lag, retention and resuming, are not judged.
         self.late_rows = None  # As the last status counted them.
+        self.late_ids = None  # Those in the tables of late rows at the end, if the clocks do not agree.
         self.timeline = []
         self.breaches = []
         self.counts = collections.Counter()

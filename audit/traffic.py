@@ -145,6 +145,9 @@ class Traffic:
                     await self.reach(stream, self.clients.acknowledged)
                 await asyncio.sleep(1)
                 self.record.late_rows = (await self.clients.call("GET", "/v1/status"))[1]["late_rows"]
+                if not self.record.clocks_agree:
+                    late = await self.clients.must("SELECT reading FROM readings_late UNION ALL SELECT alarm FROM alarms_late")
+                    self.record.late_ids = {int(number) for number, in late["rows"]}
                 return
         waiting = [task.get_coro().__name__ for task in self.senders if task.cancelled()]
         last = self.clients.acknowledged

@@ -2,6 +2,7 @@
 """Breaches of a promise that the documents or the journal had described as design or as a cost. The ids are those of ../promises/README.md."""
 
 import contextlib
+import itertools
 import subprocess
 import sys
 import time
@@ -85,8 +86,9 @@ def wide_row_ends_subscription(columns=4):  # Control: 1.
         cluster.run(f"CREATE TABLE t (s TEXT); CREATE MATERIALIZED VIEW v AS SELECT {copies} FROM t")
         assert send_csv(cluster, "t", "s", ["x" * 36_000_000]) == 200
         assert until(lambda: cluster.status().get("visible_epoch", 0) >= cluster.acknowledged, 30) and not stops(cluster), stops(cluster)
-        first = cluster.open("GET", "/v1/subscribe?views=v", timeout=60).read1(200)
-        return not first.startswith(b'{"type":"snapshot"'), f"she got {first[:120]}"
+        is_last = lambda message: message["type"] == "end" or message["epoch"] >= cluster.acknowledged  # The view may be behind in a fork.
+        last = next(filter(is_last, itertools.islice(cluster.subscribe({"views": "v"}, timeout=60), 60)))
+        return last["type"] == "end", f"she got {str(last)[:300]}"
 
 
 @bug
@@ -179,15 +181,16 @@ def broadcast_side_stays_in_memory(condition="a.n > b.id"):  # Control: "a.n = b
 
 @bug
 def spinner_on_swapped_memory_holds_up_its_pool(memory="32MiB"):  # Control: "2GiB".
-    """P58. Swapping is not charged to a view, so one that spins on rows which do not fit into memory is stopped very late."""
+    """P58. Swapping is not charged to a view, so one that spins on rows which do not fit into memory is forked off very late."""
     with cluster_of(1, "--memory", memory, "--cache-size", "2GiB") as cluster, Bystander(cluster) as bystander:
         wide = "(SELECT k, repeat('x', 4000 * k) || id AS body FROM t)"
         cluster.run(f"""CREATE TABLE t (id INT, k INT); CREATE MATERIALIZED VIEW v AS
                         SELECT count(*) FROM {wide} a JOIN {wide} b USING (k) WHERE greatest(a.body, b.body) = ''""")
         assert load(cluster, "t", "id,k", (f"{n},1" for n in range(70_000)))
-        time.sleep(25)
+        until(lambda: cluster.forked() or time.time() - bystander.since > 3, 25)
+        time.sleep(1)
         waited = bystander.longest_wait()
-        return waited > 2 * RUNAWAY_S, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
+        return waited > 2, f"an unrelated view waited for at least {waited} s; stopped: {stops(cluster)}"
 
 
 @bug

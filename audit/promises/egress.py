@@ -42,7 +42,7 @@ def first_of_each(run, name, items, may_repeat):
     return list(firsts.values())
 
 
-def judge_changes(run, name, view, changes):
+def judge_changes(run, name, view, changes, promises="P112"):
     """Changes are (epoch, row, count). They must add up to the view's answer at each of their epochs, and at each batch's."""
     oracle, held, by_epoch = Oracle(run), Counter(), {epoch: list(of) for epoch, of in groupby(changes, lambda change: change[0])}
     run.check("P112", by_epoch, f"{name} has got nothing")
@@ -52,7 +52,7 @@ def judge_changes(run, name, view, changes):
             held[row] += count
             if not held[row]:
                 del held[row]
-        if not judge_rows(run, "P112", oracle, name, view, epoch, held):
+        if not judge_rows(run, promises, oracle, name, view, epoch, held):
             return
 
 
@@ -62,10 +62,10 @@ def judge_rows(run, promises, oracle, name, view, epoch, held):
     return run.check(promises, dict.__eq__(held, right), lambda: f"{name}: {view} at epoch {epoch}: {difference(held, right)}")
 
 
-def judge_parquet(run, view, rows):
+def judge_parquet(run, view, rows, promises="P112"):
     first_of_each(run, "Parquet", [(row["_id"], row) for row in rows], may_repeat=False)
     changes = [(row["_epoch"], tuple(value for name, value in row.items() if name[0] != "_"), row["_diff"]) for row in rows]
-    judge_changes(run, "Parquet", view, changes)
+    judge_changes(run, "Parquet", view, changes, promises)
 
 
 def of_envelopes(envelopes):

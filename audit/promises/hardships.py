@@ -270,7 +270,7 @@ def large_epochs(run, rng):
         "giants": "SELECT id, body FROM docs WHERE kind = 1",
     }
     run.begin(RATE)
-    run.also, run.patience = " P32", 60
+    run.also, run.patience = " P32 P126", 60
     run.send("docs", "docs", [(key, 0, "x" + os.urandom(50).hex()) for key in range(30_000)])
     for name, text in views.items():
         run.change(f"CREATE MATERIALIZED VIEW {name} AS {text}", {name: text})
@@ -379,6 +379,11 @@ def drivers(run, rng):
             answered.update(mine)
             async with link.transaction():
                 judge("asyncpg", zone, mine, [got async for got in link.cursor("SELECT *, at::timestamp FROM typed WHERE id = ANY($1) ORDER BY id", mine, prefetch=7)])
+        except asyncpg.InternalClientError as error:
+            # asyncpg raises this between an idle connection's FATAL and its end, with PostgreSQL too.
+            if not (cluster.harmed(via, time() - 1, time()) and "another operation (2)" in str(error)):
+                raise
+            raise ConnectionResetError() from error
         finally:
             link.terminate()
 

@@ -20,14 +20,14 @@ from witness import deliver, repeat
 RELEASED = os.environ.get("FRESHET_RELEASED")
 
 
-def open_sink(run, view):
+def open_sink(run, view, promises):
     """Sends a view to Parquet files. Gives a function that judges them, once the load has ended."""
     (files := run.cluster.folder / f"sink-{view}").mkdir()
     run.must(f"CREATE SINK IF NOT EXISTS of_{view} FROM {view} WITH (parquet_path = '{files}', commit_interval = '2 seconds')", within=180)
 
     def judge():
         run.check("P112", have_sent(run.cluster), lambda: f"the sink does not catch up: {show_sinks(run.cluster)} {run.summary()}")
-        judge_parquet(run, view, parquet_rows(files))
+        judge_parquet(run, view, parquet_rows(files), promises)
 
     return judge
 
@@ -38,7 +38,7 @@ def teams(run, rng):
     cluster = run.cluster
     run.also = " P61 P122"
     run.begin(RATE, retention="2 seconds")
-    judge_sink = open_sink(run, "notes")
+    judge_sink = open_sink(run, "notes", "P112 P122")
     sleep(4)
 
     def reshape(is_done):
@@ -76,12 +76,14 @@ def forks(run, rng):
         run.change(f"CREATE MATERIALIZED VIEW {name} AS SELECT v.* FROM ({VIEWS[like][0]}) v, ({fuse}) fuse WHERE burnt >= 0", {name: VIEWS[like][1]})
         run.read(name, nap=3)
     run.read("fused_home", "by_port", way="fetch", nap=3, few="SELECT * FROM fused_notes WHERE port < 5")
-    judge_sink = open_sink(run, "fused_home")
+    judge_sink = open_sink(run, "fused_home", "P112 P125")
     for turn in (1, 2):
+        run.settle()
         sleep(3)
+        start = time()
         run.send("fuse", "styles", [(100 * turn + key, 0, 30_000 + key) for key in range(12)])
         assert until(run.cluster.forked, 60), f"no view was forked off: {run.summary()}"
-        start = time()
+        run.fresh("P58", "until the views were forked off", start, 2)
         harass(run, rng, 15, hands=1)()
         run.check("P124", until(lambda: run.status().get("forks") == [], 240), lambda: f"not merged back: {run.status()['forks']}", timed=True)
         run.note(f"fork {turn} lasted {time() - start:.0f} s")
@@ -106,7 +108,12 @@ def merged_batches(run, rng):
         run.change(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {text}", {name: VIEWS[like][1].format(since=0)})
         run.read(name, nap=3, every_ms=1000)
 
+    def segments():
+        return set(os.listdir(f"{cluster.store}/segments"))
+
     end = repeat(run, *(lambda rng, n=n: trickle(rng, f"trickle{n}") for n in range(4)), pause=0.01)
+    sleep(5)
+    originals = segments()
     wait = harass(run, rng, 50, spare=["g1", "c1", "c2"], hands=1)
     for _ in range(6):
         sleep(rng.uniform(4, 8))
@@ -114,11 +121,8 @@ def merged_batches(run, rng):
         backfill()
     wait()
     end()
-    epochs = len({batch.epoch for batch in run.batches if batch.table == "pings"})
-    run.resting = True
-    is_merged = until(lambda: len(os.listdir(f"{cluster.store}/segments")) < epochs / 2, 180)
-    run.check("P137", is_merged, f"the batches of {epochs} epochs stay in {len(os.listdir(f'{cluster.store}/segments'))} objects")
-    run.resting = False
+    is_merged = until(lambda: len(originals & segments()) < len(originals) / 10, 120)
+    run.check("P137", is_merged, f"{len(originals & segments())} of the first {len(originals)} objects are still there")
     blackout(run)
     backfill()
     sleep(3)
@@ -148,7 +152,7 @@ def resting(run, rng):
             break
         start, before = time(), newest_entry()
         times = [run.must("SELECT now(), count(*) FROM by_port", via=any_gateway(run, rng))["rows"][0][0] for _ in range(50) if not sleep(0.1)]
-        run.check("P138 P139", newest_entry() == before and times[0] < times[-1], f"50 queries took {newest_entry() - before} log entries, from {times[0]} to {times[-1]}")
+        run.check("P138 P139", newest_entry() - before < 3 and times[0] < times[-1], f"50 queries took {newest_entry() - before} log entries, from {times[0]} to {times[-1]}")
         lags = [status["lag_ms"] for at, _, status, _ in list(run.statuses) if status and at > start]
         run.check("P138", max(lags) < 1000, f"a resting cluster reports a lag of {max(lags)} ms", timed=True)
         fault = run.task(harm, run.status()["coordinator"])

@@ -10,7 +10,7 @@ from time import sleep
 
 from corners import any_gateway
 from edges import RATE
-from scenarios import blackout, harass, scenario
+from scenarios import blackout, harass, open_pool, scenario
 from witness import Witness, deliver, repeat
 
 ORIGIN = datetime(2025, 3, 1)
@@ -27,6 +27,7 @@ OF_EVENTS = {
     "pauses": """SELECT a.gate, CAST(sum(extract(epoch FROM a.at - b.at)) AS bigint) AS seconds
         FROM scans a ASOF JOIN scans b ON a.gate = b.gate AND a.at > b.at GROUP BY 1""",
     "lately": f"SELECT gate, count(*) AS n FROM scans WHERE at > (SELECT max(at) FROM scans) - INTERVAL '{RECENT} seconds' GROUP BY 1",
+    "tardy": "SELECT count(*) AS n FROM scans_late",
 }
 
 
@@ -34,7 +35,7 @@ def shown(second):
     return (ORIGIN + timedelta(seconds=second)).isoformat()
 
 
-def answers_of(scans, watermark):
+def answers_of(scans, late_rows, watermark):
     """The rows of each view of OF_EVENTS, for scans that are (id, gate, second, kg)."""
     by_window, by_gate = defaultdict(list), defaultdict(list)
     for number, gate, second, kg in scans:
@@ -59,18 +60,20 @@ def answers_of(scans, watermark):
         "pairs": list(pairs.items()),
         "pauses": list(pauses.items()),
         "lately": list(Counter(gate for _, gate, second, _ in scans if second > newest - RECENT).items()),
+        "tardy": [(late_rows,)],
     }
 
 
 @scenario(workers=3, gateways=3, memory=48, relayed=True)
 def event_time(run, rng):
-    """Eight views forget behind a watermark, while events come out of order and late, and nodes are harmed. Their copies are backfilled meanwhile."""
+    """Views forget behind a watermark, while events come out of order and late, and nodes are harmed. Their copies are backfilled in another pool."""
     numbers, clock, batches = itertools.count(), itertools.count(100, 2), []
-    run.begin(RATE)
+    open_pool(run, workers=1)
+    run.begin(RATE, more=[("aside", "side", "heavy")])
     run.must(f"CREATE TABLE scans (id INT, gate INT, at TIMESTAMP, kg INT, WATERMARK FOR at AS at - INTERVAL '{DELAY} seconds')")
 
-    def create(suffix):
-        run.must("; ".join(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name}{suffix} AS {text}" for name, text in OF_EVENTS.items()))
+    def create(suffix, pool):
+        run.must("; ".join(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name}{suffix} WITH (pool = '{pool}') AS {text}" for name, text in OF_EVENTS.items()))
         return Witness(run, "P133 P134", [name + suffix for name in OF_EVENTS])
 
     def send(rng, producer):
@@ -79,26 +82,31 @@ def event_time(run, rng):
         reply = deliver(run, producer, "scans", [{"id": number, "gate": gate, "at": shown(second), "kg": kg} for number, gate, second, kg in scans])
         batches.append((reply["epoch"], scans, reply.get("late_rows", 0)))
 
-    witnesses = [create("")]
-    end, wait = repeat(run, lambda rng: send(rng, "north"), lambda rng: send(rng, "south"), pause=0.15), harass(run, rng, 40, spare=["g1"])
+    witnesses = [create("", "default")]
+    end, wait = repeat(run, lambda rng: send(rng, "north"), lambda rng: send(rng, "south"), pause=0.15), harass(run, rng, 40, spare=["g1", "s1"])
     sleep(20)
-    witnesses.append(create("2"))
+    witnesses.append(create("2", "side"))
     wait()
     blackout(run)
     sleep(4)
     end()
 
-    applied, epochs, states = [], [], [(0, -inf)]  # After each of those epochs: how many scans apply, and the next watermark.
+    applied, epochs, states = [], [], [(0, 0, -inf)]  # After each of those epochs: how many scans are timely and late, and the next watermark.
     for epoch, of_epoch in itertools.groupby(sorted(batches), lambda batch: batch[0]):
         for _, scans, late_rows in of_epoch:
-            timely = [scan for scan in scans if scan[2] >= states[-1][1]]
+            timely = [scan for scan in scans if scan[2] >= states[-1][2]]
             run.check("P100", late_rows == len(scans) - len(timely), f"epoch {epoch} reported {late_rows} late rows of {len(scans) - len(timely)}")
             applied += timely
         epochs.append(epoch)
-        states.append((len(applied), max(scan[2] for scan in applied) - DELAY))
-    answers = lru_cache(1)(lambda count, watermark: answers_of(applied[:count], watermark))
+        states.append((len(applied), sum(len(scans) for sealed, scans, _ in batches if sealed <= epoch) - len(applied), max(scan[2] for scan in applied) - DELAY))
+    answers = lru_cache(1)(lambda timely, late, watermark: answers_of(applied[:timely], late, watermark))
+
+    def right(view, epoch):
+        (timely, late, _), (_, _, watermark) = states[bisect.bisect_right(epochs, epoch)], states[bisect.bisect_left(epochs, epoch)]
+        return answers(timely, late, watermark)[view.rstrip("2")]
+
     for witness in witnesses:
-        witness.judge(lambda view, epoch: answers(states[bisect.bisect_right(epochs, epoch)][0], states[bisect.bisect_left(epochs, epoch)][1])[view.rstrip("2")])
+        witness.judge(right)
     assert len(applied) < 8 * len(batches), "no row was late"
 
 
