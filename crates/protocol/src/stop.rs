@@ -86,7 +86,7 @@ pub struct StoppedTable {
     /// The interface's error code, such as `out_of_memory`.
     pub code: String,
     pub message: String,
-    /// The generation that stopped it, and the newest catalog version at that time.
+    /// The generation that stopped it, and the catalog version after which a `RESUME` counts for it.
     pub generation: Generation,
     pub version: CatalogVersion,
     /// Set once the table has caught up and runs again. The views made up to this catalog version have missed some of

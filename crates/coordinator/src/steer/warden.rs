@@ -155,9 +155,19 @@ impl TableChanges {
         for (table, (code, message)) in self.stopped {
             tracing::warn!(%table, code, "stopping a table");
             let (code, message) = (code.to_owned(), message.to_owned());
+            let version =
+                if is_resumed_in_advance(ledger, table) { ledger.checkpoint.catalog.version } else { version };
             members.stopped_tables.push(StoppedTable { table, code, message, generation, version, resumed: None });
         }
     }
+}
+
+/// Whether a team meets a table's batch only after another team has stopped the table for it, and `RESUME` has been said.
+/// That statement then counts for this team too, once.
+fn is_resumed_in_advance(ledger: &ReplicaLedger, table: TableId) -> bool {
+    let resumed = ledger.tables.get(&table).map(|table| table.rules.resumed);
+    let has_used_it = |stop: &StoppedTable| stop.table == table && (stop.is_stopped() || stop.resumed >= resumed);
+    resumed > Some(ledger.checkpoint.catalog.version) && !ledger.members.stopped_tables.iter().any(has_used_it)
 }
 
 /// A spell in which some worker's memory or disk has been full, and nothing has brought relief.
@@ -463,14 +473,14 @@ mod tests {
     use std::sync::Arc;
 
     use freshet_protocol::control::{Identity, Progress, Vitals};
-    use freshet_protocol::gateway::{Sealed, TeamRules};
+    use freshet_protocol::gateway::{Sealed, TableRules, TeamRules};
     use freshet_protocol::kept::{KeptId, Restore};
     use freshet_protocol::team::Replica;
     use freshet_protocol::work::Work;
     use freshet_protocol::{Peer, TeamId};
 
     use super::*;
-    use crate::log::{Ledger, ReplicaRecord};
+    use crate::log::{Ledger, ReplicaRecord, Table};
 
     /// The second at which views would be stopped, if any within five minutes. `at` gives, for each second, the newest
     /// checkpoint, whether a backfill runs, and the worker's memory.
@@ -532,6 +542,30 @@ mod tests {
         Arc::make_mut(&mut ledger.default_mut().members).workers.push(worker);
         ledger.default_mut().dropped.push((Epoch(3), ViewId(2)));
         ledger
+    }
+
+    #[test]
+    fn a_resume_counts_once_for_a_team_that_stops_the_table_in_an_earlier_epoch() {
+        let (mut ledger, table) = (with_dropped_view(), TableId(3));
+        let rules = TableRules {
+            id: table,
+            retention: None,
+            altered: CatalogVersion(0),
+            watermark_delay: None,
+            watermark_idle: None,
+            resumed: CatalogVersion(2),
+            holds_errors: false,
+            history: None,
+        };
+        ledger.tables.insert(table, Table::new(rules));
+        ledger.recent.push_back(Sealed { catalog: ledger.epochs[1].catalog, ..Sealed::default() });
+        for is_first_stop in [true, false] {
+            let (mut stops, mut members) = (Stops::default(), Members::clone(ledger.default_replica().members));
+            stops.add(&Culprit::Table(table), ("out_of_memory", ""));
+            stops.tables.apply(&mut members, &ledger.default_replica());
+            assert_eq!(ledger.is_resuming(&members.stopped_tables[0]), is_first_stop);
+            ledger.default_mut().members = members.into();
+        }
     }
 
     fn working_for(views: &[u32], is_explosion: bool) -> Vitals {
