@@ -266,3 +266,20 @@ fn small_worker_falls_behind_for_no_pages_of_the_program_that_it_has_done_with()
         assert!(status_mib("VmRSS:") + 8 < before && is_intact());
     }));
 }
+
+#[test]
+fn blocks_that_are_not_yet_written_do_not_hide_the_heaps_overhead() {
+    assert_passes(&in_child(|| {
+        let limits = SwapLimits { heap_bytes: 336 * MIB as u64, resident_bytes: 432 * MIB as u64 };
+        let mut swap = Swap::new(tempfile::tempfile().unwrap(), limits, |_| ()).unwrap();
+        let allocate = |_| {
+            swap.tend(u64::MAX).unwrap();
+            Vec::<u8>::with_capacity(8 * MIB)
+        };
+        let unwritten = Vec::from_iter((0..50).map(allocate));
+        // SAFETY: the call takes any address.
+        let is_in_heap = |bytes: &&Vec<u8>| unsafe { libmimalloc_sys::mi_any_heap_contains(bytes.as_ptr().cast()) };
+        let heap_mib = 8 * unwritten.iter().filter(is_in_heap).count();
+        assert!((128..=296).contains(&heap_mib), "{heap_mib} MiB");
+    }));
+}

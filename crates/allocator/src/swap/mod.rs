@@ -45,6 +45,9 @@ const RESIDENT_BYTES_MIN: usize = 24 << 20;
 /// Until the next measurement, which may come late on a busy machine, the heap's allocations and the arena may each take one
 /// in so many parts of the free memory. The last part is for the heap's overhead.
 const FREE_MEMORY_PARTS: usize = 3;
+/// The heap's overhead counts as at least one in so many parts of its allocations, up to half of the memory between the two
+/// [`SwapLimits`]. Journal 3301 has the measurements.
+const OVERHEAD_PARTS: isize = 6;
 /// [`Swap::tend`] evicts this much more than it must, so that the threads which miss a page seldom have to.
 const EVICTED_AHEAD_BYTES: usize = 6 << 20;
 /// How often [`Swap::tend`] wants to be called while the process is near its limit, and otherwise.
@@ -351,7 +354,11 @@ impl Swap {
         let arena_bytes = pager.resident_bytes.load(Relaxed);
         let Some((all_bytes, file_bytes)) = self.resident_bytes() else { return Ok(IDLE_INTERVAL) };
         let other_bytes = all_bytes.saturating_sub(arena_bytes.min(pager.resident_bytes.load(Relaxed)));
-        // Small allocations, stacks, and free pages that the heap has not given back.
+        let between_limits = self.limits.resident_bytes.saturating_sub(self.limits.heap_bytes);
+        // Small allocations, stacks, and free pages that the heap has not given back. Blocks that are allocated and not yet
+        // written hide those, and can become resident all at once. So room is kept for them.
+        let overhead_min = (heap_bytes() / OVERHEAD_PARTS).clamp(0, (between_limits / 2) as isize);
+        let other_bytes = other_bytes.max(file_bytes.saturating_add_signed(heap_bytes() + overhead_min));
         let overhead = (other_bytes.saturating_sub(file_bytes) as isize - heap_bytes()).max(0);
         let heap_bytes_max = self.limits.heap_bytes.min(isize::MAX as u64) as isize - overhead;
         // The arena leaves the heap some of what that has to spare.
@@ -359,7 +366,6 @@ impl Swap {
         let room = (self.limits.resident_bytes as usize).saturating_sub(other_bytes + spare_bytes);
         let room = room.max(RESIDENT_BYTES_MIN);
         let growth_bytes = (self.limits.resident_bytes as usize).saturating_sub(all_bytes) / FREE_MEMORY_PARTS;
-        let between_limits = self.limits.resident_bytes.saturating_sub(self.limits.heap_bytes);
         // A peak that has put far more than that into the file needs all the resident pages that it can get.
         let is_peak = pager.disk_bytes.load(Relaxed) as u64 / 2 > between_limits;
         let modest_bytes = if is_peak { 0 } else { between_limits / MODEST_PARTS };
