@@ -186,6 +186,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
         let newest: Option<freshet_protocol::Timestamp> = table.take("newest")?.into_type()?;
         let delay = table.get::<old::epochs::TableRules>("rules")?.watermark_delay;
         table.add("watermark", newest.zip(delay).map(|(newest, delay)| newest - delay))?;
+        table.add("history_since", NONE)?;
         table.add("silent_since", NONE)
     })?;
     let errors: Vec<_> = newest.sources.keys().filter_map(|fed| newest.errors_table(Relation::Table(*fed))).collect();

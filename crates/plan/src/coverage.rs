@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Op, Plan};
+use crate::{Catalog, Op, Plan, Table};
 
 /// What the log had told of the tables with a retention when a version of the catalog was planned.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,13 @@ pub struct Coverage {
     pub whole: BTreeSet<TableId>,
     /// For the views of an earlier version, the first epoch whose rows of a table they cover.
     pub first_epochs: BTreeMap<(CatalogVersion, TableId), Epoch>,
+}
+
+impl Table {
+    /// The name of the option by which its past expires, if it has one.
+    pub fn limit_of_past(&self) -> Option<&'static str> {
+        self.retention.map(|_| "retention").or(self.history.map(|_| "history"))
+    }
 }
 
 impl Catalog {
@@ -36,7 +43,7 @@ impl Catalog {
 
     /// Those of them whose past expires, so that a backfill may lack some of what a running view has had.
     pub fn expiring_pasts(&self, plan: &Plan) -> impl Iterator<Item = TableId> {
-        let expires = |table: &TableId| self.tables[table].retention.or(self.tables[table].history).is_some();
+        let expires = |table: &TableId| self.tables[table].limit_of_past().is_some();
         self.pasts_read_by(plan).into_iter().filter(expires)
     }
 

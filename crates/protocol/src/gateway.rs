@@ -335,7 +335,8 @@ pub struct Retained {
     pub upto: Epoch,
     /// The epochs up to this time are past the retention, although some may still be listed.
     pub expired: Option<Timestamp>,
-    /// Whether it is certain to have all rows that it ever got, and to keep them for [`Retained::WHOLE_FOR`].
+    /// Whether it is certain to have all rows that it ever got, and to keep them for [`Retained::WHOLE_FOR`]. Of a table
+    /// with a history, this is said of its versions.
     pub is_whole: bool,
     /// Each is a [`crate::work::Page`], which also lists other tables' inputs. The oldest comes first.
     pub pages: Vec<Extent>,

@@ -71,9 +71,13 @@ impl Ledger {
         self.epochs.front().is_some_and(|oldest| oldest.epoch == page.first)
     }
 
-    /// Whether a build that begins at `now` is certain to be fed every row that the table has got so far.
+    /// Whether a build that begins at `now` is certain to be fed every row that the table has got so far, or every
+    /// version that its history has had.
     pub fn is_whole_at(&self, id: TableId, now: Timestamp) -> bool {
         let Some(table) = self.tables.get(&id) else { return true };
+        if let Some(has_all) = table.has_all_versions(now, &self.leaps) {
+            return has_all;
+        }
         let stays = |time| table.retains(time, now, &self.leaps);
         let of_pages = self.pages.iter().filter(|page| stays(page.first_time)).flat_map(|page| &page.rows).copied();
         let recent = self.epochs.iter().filter(|work| stays(work.time)).flat_map(|work| &work.inputs);

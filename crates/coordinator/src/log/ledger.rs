@@ -90,6 +90,9 @@ pub struct Table {
     pub silent_since: Option<Timestamp>,
     /// Inputs up to this time had expired under an earlier retention. They may be gone, so a longer one does not bring them back.
     pub expired: Option<Timestamp>,
+    /// The time of its first epoch with a history. Once a version may have left that, it is the earliest of all times, since
+    /// a longer history brings none back.
+    pub history_since: Option<Timestamp>,
     /// Ever sealed.
     pub rows: u64,
     /// A restore leaves its epochs as they are, like those in the catalog that they are compared with.
@@ -104,6 +107,7 @@ impl Table {
             watermark: None,
             silent_since: None,
             expired: None,
+            history_since: None,
             rows: 0,
             last_write: LastWrite::default(),
             diversion: None,
@@ -119,6 +123,16 @@ impl Table {
         if idle.zip(self.silent_since).is_some_and(|(idle, since)| since < work.time.ago(idle, &work.leaps)) {
             self.watermark = self.watermark.max(Some(work.time.ago(delay, &work.leaps)));
         }
+    }
+
+    /// Whether no version can have left its history by `now`. `None` if it has no history.
+    pub(super) fn has_all_versions(&self, now: Timestamp, leaps: &[Leap]) -> Option<bool> {
+        Some(self.history_since.unwrap_or(now) >= now.ago(self.rules.history?, leaps))
+    }
+
+    fn age_history(&mut self, work: &Work) {
+        let since = |is_whole| if is_whole { self.history_since.unwrap_or(work.time) } else { Timestamp(i64::MIN) };
+        self.history_since = self.has_all_versions(work.time, &work.leaps).map(since);
     }
 
     /// Whether a view made at `now` covers an input that was sealed at `sealed`.
@@ -268,6 +282,7 @@ impl Ledger {
         }
         for (id, table) in &mut self.tables {
             table.advance_watermark(newest.iter().find(|(table, _)| table == id).map(|(_, time)| *time), work);
+            table.age_history(work);
         }
         for &(table, last) in written {
             self.tables.entry(table).and_modify(|table| table.last_write = last);

@@ -87,3 +87,45 @@ async fn time_alone_expires_rows_and_closes_the_windows_of_an_idle_table() {
     until_rows(&cluster, "TABLE kept", json!([["{1,3}"]])).await;
     until_rows(&cluster, "TABLE closed ORDER BY 1", json!([[8, 2], [9, 2], [12, 1]])).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_statement_drops_matches_from_before_a_history_without_leave() {
+    const QUERY: &str = "SELECT rate FROM known p LEFT JOIN rates FOR SYSTEM_TIME AS OF p.at r USING (currency)";
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let client = cluster.client();
+    let sql = async |sql: &str| drop(client.sql(sql).await.unwrap());
+    let replace = |options, bound| {
+        format!("CREATE OR REPLACE MATERIALIZED VIEW priced {options} AS {QUERY} WHERE currency < {bound}")
+    };
+    sql("CREATE TABLE rates (currency INT PRIMARY KEY, rate INT, ends TIMESTAMPTZ)
+         WITH (history = '1 day', ttl_expiration_expression = 'ends');
+         CREATE TABLE pings (currency INT, at TIMESTAMPTZ); CREATE VIEW known AS TABLE pings;
+         CREATE MATERIALIZED VIEW present AS SELECT rate FROM rates")
+    .await;
+    sql(&replace("", 10)).await;
+    let written = client.sql("INSERT INTO rates VALUES (1, 7)").await.unwrap();
+    let now = client.select("SELECT now()", written.epoch).await.unwrap().rows;
+    sql(&format!("INSERT INTO pings VALUES (1, '{}')", now[0][0].as_str().unwrap())).await;
+    sql("UPDATE rates SET ends = '2020-01-01'").await;
+    until_rows(&cluster, "TABLE present", json!([])).await;
+    // The history still has the version of the expired row.
+    sql(&replace("", 11)).await;
+    until_rows(&cluster, "TABLE priced", json!([[7]])).await;
+
+    sql("ALTER TABLE rates SET (history = '0 seconds')").await;
+    until_rows(&cluster, QUERY, json!([[null]])).await;
+    sql("ALTER TABLE rates SET (history = '1 day')").await;
+    for statement in [&replace("", 12), "CREATE OR REPLACE VIEW known AS SELECT * FROM pings WHERE currency > 0"] {
+        let refusal = client.sql(statement).await.unwrap_err().to_string();
+        assert!(refusal.contains("past the history of \"rates\""), "{refusal}");
+    }
+    sql(&replace("", 11)).await;
+    sql("ALTER MATERIALIZED VIEW priced RESUME; ALTER TABLE pings ADD COLUMN note TEXT").await;
+    sql(&format!("CREATE SCHEMA next; CREATE MATERIALIZED VIEW next.priced AS {QUERY} WHERE currency < 11")).await;
+    until_rows(&cluster, "TABLE priced UNION ALL TABLE next.priced", json!([[7], [7]])).await;
+    // An expired row has left this view too, so a backfill loses nothing.
+    sql("CREATE OR REPLACE MATERIALIZED VIEW present AS SELECT currency FROM rates").await;
+
+    sql(&replace("WITH (history = 'discard')", 12)).await;
+    until_rows(&cluster, "TABLE priced", json!([[null]])).await;
+}

@@ -1,4 +1,5 @@
-//! Which rows are past their table's retention: the planner needs to know, and a replacement that would drop them is refused.
+//! Which rows are past their table's retention or history: the planner needs to know, and a replacement that would drop
+//! them is refused.
 //!
 //! A change of the catalog can't wait for the coordinator, who knows whether there are such rows. So it fails with
 //! [`LACKS_RETENTIONS`], and is made again once the answers are here.
@@ -28,12 +29,13 @@ impl Retentions {
     pub fn check(&self, catalog: &Catalog, at_stake: &BTreeMap<TableId, String>, began: Instant) -> Result<()> {
         let (mut answers, mut outcome) = (self.0.lock().expect("its holders do not panic"), Ok(()));
         for (id, view) in at_stake {
-            let Some(table) = catalog.tables.get(id).filter(|table| table.retention.is_some()) else { continue };
+            let Some(table) = catalog.tables.get(id) else { continue };
+            let Some(limit) = table.limit_of_past() else { continue };
             match answers.entry(*id).or_default() {
                 Some((true, asked)) if began < *asked + Retained::WHOLE_FOR / 2 => {}
                 Some((false, _)) => {
                     let message = format!(
-                        "replacing view \"{view}\" would lose the rows that are past the retention of \"{}\"",
+                        "replacing view \"{view}\" would lose the rows that are past the {limit} of \"{}\"",
                         table.name
                     );
                     let hint = "If it may lose them, write WITH (history = 'discard') before AS. \

@@ -1,5 +1,6 @@
-//! A view over a table with a retention covers rows that the table no longer has: its *history*. A backfill can't bring
-//! those back, so a replacement keeps the view if its query is unchanged, and otherwise needs leave to discard them.
+//! A view over a table with a retention or a history covers rows that the table no longer has: the view's *history*. A
+//! backfill can't bring those back, so a replacement keeps the view if its query is unchanged, and otherwise needs leave to
+//! discard them.
 
 use freshet_plan::{Definition, Relation, Type, Value, View};
 use freshet_protocol::ViewId;
@@ -74,7 +75,8 @@ impl Definer<'_> {
 
     /// Notes the tables that must still have all their rows if this view is replaced. Only the log knows whether they do.
     pub(super) fn note_history_at_stake(&mut self, view: ViewId) {
-        let mut tables = self.catalog.logged_tables(self.catalog.original(view));
+        let Some(materialized) = &self.catalog.views[&self.catalog.original(view)].materialized else { return };
+        let mut tables = self.catalog.pasts_read_by(&materialized.plan);
         tables.retain(|table| table.0 < self.first_id && self.is_from_before(view));
         let name = &self.catalog.views[&view].name;
         self.history_at_stake.extend(tables.into_iter().map(|table| (table, name.clone())));

@@ -103,7 +103,7 @@ impl Definer<'_> {
         }
         let at_stake = bound.optimized.as_ref().and_then(|optimized| self.table_at_stake(&optimized.plan));
         if let Some(table) = at_stake.filter(|_| self.is_from_before(id)) {
-            let limit = if self.catalog.tables[&table].history.is_some() { "history" } else { "retention" };
+            let limit = self.catalog.tables[&table].limit_of_past().expect("its past expires");
             let (view, table) = (&old.name, &self.catalog.tables[&table].name);
             return Err(Condition::NOT_IN_PREREQUISITE_STATE
                 .error(format!("view \"{view}\" would be built again, and would lose the rows that are past the {limit} of \"{table}\""))
