@@ -96,6 +96,12 @@ fn new_followers(before: &Catalog, after: &Catalog) -> Vec<TableId> {
     after.sources.keys().filter(is_new).copied().collect()
 }
 
+/// A proposed catalog as it will be in the end, if its request is only staged at first.
+fn once_swapped(proposed: Catalog) -> Catalog {
+    let swapped = proposed.stages_request().then(|| proposed.clone());
+    swapped.and_then(|mut it| freshet_sql::swap(&mut it).is_ok().then_some(it)).unwrap_or(proposed)
+}
+
 /// The new tables that are fed from Kafka. One that has only been truncated keeps its dead-letter table.
 fn new_topics<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = (TableId, &'a KafkaSource)> {
     after.sources.iter().filter_map(|(id, source)| match source {
@@ -195,6 +201,7 @@ impl Gateway {
         let probe = self.followers.probe.get().and_then(Weak::upgrade);
         let Some(probe) = probe.filter(|_| statements.iter().any(may_follow)) else { return Ok(Vec::new()) };
         let Some((before, after)) = self.propose(running, statements).await? else { return Ok(Vec::new()) };
+        let after = running.compute(move || Ok(once_swapped(after))).await?;
         let new =
             [new_followers(&before.catalog, &after), new_topics(&before.catalog, &after).map(|it| it.0).collect()];
         probe.admit(&before.catalog, &after, &new.concat()).await

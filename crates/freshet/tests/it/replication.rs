@@ -355,6 +355,35 @@ async fn values_that_change_without_a_message_in_the_stream_are_copied_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_enum_whose_labels_change_places_waits_until_it_has_their_order() {
+    let postgres = Postgres::start();
+    postgres.sql(
+        "CREATE TYPE mood AS ENUM ('calm', 'rough'); CREATE TABLE t (id INT PRIMARY KEY, sea mood, past mood[]);
+         INSERT INTO t VALUES (1, 'calm'), (2, 'rough')",
+    );
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let client = cluster.client();
+    let follow = |ty: &str| postgres.follow("t", &format!("id INT PRIMARY KEY, sea {ty}, past {ty}[]"));
+    let is_refused = async |sql: &str| client.sql(sql).await.unwrap_err().to_string().contains("another order");
+    assert!(is_refused(&follow("ENUM ('rough', 'calm')")).await);
+    client.sql(&follow("ENUM ('calm', 'rough')")).await.unwrap();
+    client.sql("CREATE MATERIALIZED VIEW lowest AS SELECT id, sea FROM t ORDER BY sea LIMIT 1").await.unwrap();
+    let reorder = "ALTER TABLE t ALTER sea TYPE ENUM ('rough', 'calm')";
+    assert!(is_refused(reorder).await);
+
+    postgres.sql(
+        "BEGIN; ALTER TYPE mood RENAME VALUE 'calm' TO 'x'; ALTER TYPE mood RENAME VALUE 'rough' TO 'calm';
+         ALTER TYPE mood RENAME VALUE 'x' TO 'rough'; COMMIT",
+    );
+    until_problem(&cluster, &["\"sea\" TYPE enum('rough', 'calm')"]).await;
+    until_rows(&cluster, "TABLE lowest", json!([[1, "calm"]])).await;
+    client.sql(reorder).await.unwrap();
+    until_problem(&cluster, &["\"past\" TYPE enum('rough', 'calm')[]"]).await;
+    client.sql("ALTER TABLE t ALTER past TYPE ENUM ('rough', 'calm')[]").await.unwrap();
+    until_rows(&cluster, "TABLE lowest", json!([[1, "rough"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_to_a_type_within_a_columns_type_is_copied_again() {
     let postgres = Postgres::start();
     postgres.sql(

@@ -1,5 +1,6 @@
 //! Looks at PostgreSQL before a statement makes a table follow it, so that a mistake fails the statement.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_gateway::sources::Admitted;
@@ -11,7 +12,7 @@ use super::connection::{Connection, sqlstate};
 use super::inspect::{Refusal, inspect};
 use super::sealed::{SERVER, server_mark};
 use super::slot::Slot;
-use super::{Database, given};
+use super::{Database, given, labels_of};
 use crate::{Context, Source, UNREACHABLE, refusal};
 
 /// A server that takes longer counts as unreachable. The statement then succeeds, and the table waits for it.
@@ -31,13 +32,18 @@ pub(super) fn refused_by(why: &str) -> Option<&'static str> {
     REFUSALS.into_iter().find(|code| sqlstate(why) == Some(code))
 }
 
-/// Fails if one of the `new` tables of a proposed catalog could not be followed, or one whose address it changes.
+/// Fails if one of the `new` tables of a proposed catalog could not be followed, or one whose address or labels it changes.
 pub(crate) async fn admit(context: &Context, before: &Catalog, after: &Catalog, new: &[TableId]) -> Admitted {
     let mut notices = Vec::new();
     for mut database in Database::in_catalog(after).into_values() {
         let earlier = |id: &TableId| before.followed(*id).filter(|it| Some(*it) != after.followed(*id));
         let moved_from = database.tables.keys().find_map(earlier).map(|source| &source.database);
-        database.tables.retain(|id, _| new.contains(id) || moved_from.is_some());
+        database.tables.retain(|id, followed| {
+            // Only changed labels are judged, so that the columns of one enum can be corrected one by one.
+            let unchanged = labels_of(before, *id);
+            Arc::make_mut(followed).labels.retain(|at, labels| unchanged.get(at) != Some(labels));
+            new.contains(id) || moved_from.is_some() || !followed.labels.is_empty()
+        });
         let Some(first) = database.tables.values().next() else { continue };
         let answer = timeout(ANSWER_WAIT_MAX, ask(context, &database, moved_from)).await;
         match answer.unwrap_or_else(|_| Err("it does not answer".to_owned())) {

@@ -3,6 +3,8 @@
 //! Values are read from their text, and the readers round and cut as PostgreSQL's own do. A mirror must not, so wherever
 //! the two types allow a loss, each value is compared with what it would become.
 
+use std::collections::HashMap;
+
 use freshet_plan::{Column, Declared, Element, Type, Value};
 use freshet_rows::array::List;
 use serde::Deserialize;
@@ -63,6 +65,12 @@ impl SourceType {
             ("money", _) => "is money there, whose text depends on the server's locale; declare it as TEXT",
             _ => return None,
         })
+    }
+
+    /// Whether the labels that it shares with these are in the same order. To order by any other is an error here.
+    pub fn is_ordered_as(&self, here: &[String]) -> bool {
+        let places: HashMap<&String, usize> = self.labels.iter().zip(0..).collect();
+        here.iter().filter_map(|label| places.get(label)).is_sorted()
     }
 
     /// How queries of a column of this type would differ from PostgreSQL's, although it has the same values.

@@ -280,6 +280,19 @@ pub(super) fn check_column(
     sights(tree).try_for_each(|(sight, is_root)| sight.check_column(name, is_root))
 }
 
+/// Fails if the column's values would sort otherwise by these labels than they do in PostgreSQL.
+fn check_labels(column: &Attribute, labels: &[String]) -> Result<(), Refusal> {
+    if column.source_type.is_ordered_as(labels) {
+        return Ok(());
+    }
+    let (name, there) = (super::connection::name(&column.name), column.source_type.inferred());
+    let why = format!(
+        "the labels of its column {name} have another order there; \
+         give them that order here, as in ALTER TABLE .. ALTER COLUMN {name} TYPE {there}"
+    );
+    Err(Refusal::new("42804", why))
+}
+
 /// Decides whether a table can be followed. `tree` has the table in PostgreSQL, and then all of its partitions.
 fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) -> Result<Upstream, Refusal> {
     let (root, partitions) = (check_table(tree)?, &tree[1..]);
@@ -290,6 +303,7 @@ fn judge(followed: &Followed, tree: &[Relation], sends_generated_columns: bool) 
         let there = root.columns.iter().find(|there| there.name == *name);
         let there = there.ok_or_else(|| Refusal::new("42703", format!("it has no column \"{name}\"")))?;
         check_column(tree, there, sends_generated_columns)?;
+        followed.labels.get(&index).map_or(Ok(()), |labels| check_labels(there, labels))?;
         digest.update(format!(" {name} {}", there.history));
         misfit = misfit.or_else(|| Some(format!("column \"{name}\" {}", there.source_type.misfit(*ty)?)));
         types.insert(index, there.source_type.clone());

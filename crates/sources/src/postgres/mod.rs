@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_gateway::Planner;
-use freshet_plan::{Catalog, PostgresDatabase, Table};
+use freshet_plan::{Catalog, Declared, PostgresDatabase, Table};
 use freshet_protocol::TableId;
 use tokio::time::{Instant, sleep};
 
@@ -64,12 +64,23 @@ pub(super) struct Database {
 }
 
 /// A Freshet table, and the PostgreSQL table that it follows.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Followed {
     id: TableId,
     table: Table,
     /// The table's name in PostgreSQL, quoted and with its schema.
     name_there: String,
+    /// The labels by which each of its enums is ordered here, by the column's position.
+    labels: BTreeMap<usize, Vec<String>>,
+}
+
+/// As [`Followed::labels`]. There are none if the catalog lacks the table.
+fn labels_of(catalog: &Catalog, id: TableId) -> BTreeMap<usize, Vec<String>> {
+    let labels = |(at, declared): (&usize, &Declared)| match declared {
+        Declared::Enum(hash) => Some((*at, catalog.enums.get(hash)?.clone())),
+        _ => None,
+    };
+    catalog.tables.get(&id).into_iter().flat_map(|table| &table.declared).filter_map(labels).collect()
 }
 
 impl Followed {
@@ -130,7 +141,8 @@ impl Source for Database {
                 publication: source.publication.clone(),
                 tables: BTreeMap::new(),
             });
-            database.tables.insert(id, Followed { id, table: catalog.tables[&id].clone(), name_there }.into());
+            let (table, labels) = (catalog.tables[&id].clone(), labels_of(catalog, id));
+            database.tables.insert(id, Followed { id, table, name_there, labels }.into());
         }
         databases
     }
