@@ -199,6 +199,7 @@ pub fn ledger(old: &old::log::Ledger, newest: &Catalog, places: &BTreeMap<Extent
     // An epoch that was on trial runs like any other, and its costly views are forked off.
     tree.edit("Members", |members| members.take("trial").and_then(|_| members.add("is_frugal", false)))?;
     tree.edit("PoolRules", |rules| rules.take("irreplaceable").and_then(|_| rules.add("may_skip", false)))?;
+    tree.edit("PoolRules", |rules| rules.add("owed_to_sinks", freshet_protocol::backlog::OwedToSinks::Nothing))?;
     tree.edit("Work", |work| work.take("batches").and_then(|_| work.add("skipped_by", Skippers::default())))?;
     tree.edit("Work", |work| work.add("table_rows", Vec::<()>::new()))?;
     tree.edit("Sealed", |sealed| sealed.add("skipped_by", Skippers::default()))?;

@@ -57,7 +57,7 @@ impl Sinks {
     pub fn release_forks(&mut self, spent: &[(BacklogId, TeamId)]) -> bool {
         let before = self.forks().count();
         for view in self.by_name.values_mut().flat_map(|sink| &mut sink.views) {
-            view.forks.retain(|fork, _| !spent.contains(&(view.backlog, fork.clone())));
+            view.forks.retain(|fork, copy| copy.has_view || !spent.contains(&(view.backlog, fork.clone())));
         }
         self.forks().count() < before
     }

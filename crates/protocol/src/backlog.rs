@@ -8,30 +8,45 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, TeamId, Timestamp, ViewId, Vnode};
+use crate::{Epoch, Generation, TeamId, Timestamp, Vnode};
 
 /// Backlogs are numbered together with tables and views.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct BacklogId(pub u32);
 
-/// A [fork](crate::fork)'s copy of a backlog, which has the changes from the time when the view was forked off.
+/// A [fork](crate::fork)'s copy of a backlog. The fork stays open, and keeps what it has saved, until the sink is past that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ForkedBacklog {
-    /// The fork still computes this view.
-    Growing(ViewId),
-    /// It has handed the view back, and stays open until the sink has read it.
-    Complete,
+pub struct ForkedBacklog {
+    /// Up to this epoch it equals the first team's backlog. No team deletes a later one while the copy is listed.
+    pub base: Epoch,
+    /// Whether the fork has the sink's view, or one that is staged to replace that.
+    pub has_view: bool,
+    /// Whether the catalog has stopped the last such views that it had.
+    pub is_stopped: bool,
+}
+
+/// What a fork owes to sinks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OwedToSinks {
+    #[default]
+    Nothing,
+    /// It must keep its checkpoint, even past its `max_lag`.
+    SavedEpochs,
+    /// It must also compute each view up to the epoch that takes the view away, however long ago that was sealed.
+    AllEpochs,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BacklogQuestion {
     /// Asks for a [`Survey`] of the epochs that follow `after`. The log has recorded that those up to `sent` have
-    /// arrived, so the workers may delete them.
-    Survey { after: Epoch, sent: Epoch },
+    /// arrived, so the workers may delete them. But a worker knows the [base](ForkedBacklog::base) of every fork from before
+    /// `sent` only if its catalog has adopted the one that is named after `newest_fork`.
+    Survey { after: Epoch, sent: Epoch, newest_fork: Generation },
     /// Asks for the changes of as many whole epochs of `after + 1 ..= upto` as fit into `bytes_max`.
     Epochs { after: Epoch, upto: Epoch, bytes_max: u64 },
-    /// Asks for about `bytes_max` of the net change in `after + 1 ..= upto`, as whole vnodes of `from .. until`.
-    Page { after: Epoch, upto: Epoch, from: Vnode, until: Vnode, bytes_max: u64 },
+    /// Asks for about `bytes_max` of the net change in `after + 1 ..= upto`, as whole vnodes of `from .. until`. It
+    /// includes a snapshot that the sink does not want only if `is_whole` is set.
+    Page { after: Epoch, upto: Epoch, from: Vnode, until: Vnode, bytes_max: u64, is_whole: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +71,8 @@ pub struct Survey {
     pub bytes: u64,
     /// In order, and at most [`Survey::GAPS_MAX`] for one backlog. Only one worker knows them.
     pub gaps: Vec<Gap>,
+    /// The time of each epoch that ends one of them.
+    pub gap_ends: BTreeMap<Epoch, Timestamp>,
     /// The epochs in which a view with another placement took over. A key's old and new rows are then in different vnodes.
     pub repartitions: Vec<Epoch>,
     /// The forks that may fill those gaps. They come from the same worker, so that they are no older.
@@ -71,6 +88,7 @@ impl Survey {
         self.oldest = self.oldest.into_iter().chain(other.oldest).min();
         self.bytes += other.bytes;
         self.gaps.extend(other.gaps);
+        self.gap_ends.extend(other.gap_ends);
         self.repartitions.extend(other.repartitions);
         self.forks.extend(other.forks);
     }

@@ -252,6 +252,7 @@ pub struct TeamRules {
     pub starting_share: Option<f32>,
     /// Whether it is a fork that may compute several epochs as one.
     pub may_skip: bool,
+    pub owed_to_sinks: crate::backlog::OwedToSinks,
 }
 
 /// What `ALTER POOL` sets. The default pool always holds producers back, and a fork never does.

@@ -10,7 +10,7 @@ use freshet_protocol::gateway::{BuildChange, BuildChanges, TeamRules};
 use freshet_protocol::kept::Forgetful;
 use freshet_protocol::{Name, TableId, TeamId, ViewId};
 
-use crate::teams::{Loans, may_skip, place_views};
+use crate::teams::{Loans, may_skip, owed_to_sinks, place_views};
 use crate::update::update_team;
 use crate::{Resumable, source_behind_reader};
 
@@ -130,6 +130,7 @@ fn rules(catalog: &Catalog) -> Vec<TeamRules> {
         versions: views.iter().map(|view| catalog.covers_as_of(*view)).collect(),
         forgetful: views.iter().filter_map(|view| describe_forgetful(catalog, *view, &name)).collect(),
         may_skip: may_skip(catalog, &name, &views),
+        owed_to_sinks: owed_to_sinks(catalog, &name),
         views: views.into_iter().collect(),
         replicates,
         ignored: catalog.ignored_by(&name),

@@ -154,6 +154,11 @@ pub fn run_with_forks_and_sinks(seed: u64, workers: Option<usize>) -> Result<For
     simulate_teams(seed, workers, async |world, dice| sql::fork_and_merge(world, dice, true).await)
 }
 
+/// As [`run_with_forks_and_sinks`], in one team, while the views are replaced, stopped and resumed.
+pub fn run_with_changes_of_forked_views(seed: u64, workers: Option<usize>) -> Result<(), String> {
+    simulate_teams(seed, workers, sql::change_forked_views)
+}
+
 fn simulate_teams<T>(
     seed: u64,
     workers: Option<usize>,

@@ -50,8 +50,9 @@ struct Flags {
     /// Read sinks' backlogs while their SQL views fail, and are replaced or stopped, on the real engine
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams"])]
     sinks: bool,
-    /// Fork views off and merge them back, among teams, on the real engine. With --sinks, the views have sinks
-    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams"])]
+    /// Fork views off and merge them back, among teams, on the real engine. With --sinks, the views have sinks.
+    /// With --changes, they have sinks and are also replaced, stopped and resumed
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "skew", "mixed", "stops", "teams"])]
     forks: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
@@ -83,6 +84,9 @@ fn main() -> ExitCode {
     let failed = match &flags {
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),
+        Flags { changes: true, forks: true, .. } => {
+            flags.count as usize - flags.run(freshet_sim::run_with_changes_of_forked_views).len()
+        }
         Flags { changes: true, .. } => storms_with_changes(&flags),
         Flags { sinks: true, forks: false, .. } => storms_with_sinks(&flags),
         Flags { stops: true, .. } => storms_with_stops(&flags),

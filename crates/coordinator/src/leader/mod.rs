@@ -443,6 +443,7 @@ mod tests {
                     ignored: Default::default(),
                     starting_share: None,
                     may_skip: false,
+                    owed_to_sinks: Default::default(),
                     replicates: false,
                     forgetful: Vec::new(),
                 }];
@@ -475,6 +476,7 @@ mod tests {
             ignored: Default::default(),
             starting_share: None,
             may_skip: false,
+            owed_to_sinks: Default::default(),
             replicates: false,
             forgetful: Vec::new(),
         };

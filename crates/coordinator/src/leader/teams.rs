@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::control::{Order, Report};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
@@ -232,18 +233,31 @@ impl Leader {
             let runs_in_default = !self.ledger.default_replica().members.has_stopped_table(stop.table);
             stop.is_stopped() && runs_in_default && self.ledger.tables.contains_key(&stop.table)
         };
+        let has_backlogs = ledger.owed_to_sinks() != OwedToSinks::Nothing;
         if !self.ledger.has_views(&name.team)
+            && !has_backlogs
             && fork > ledger.members.start.max(ledger.state.forked)
             && ledger.members.stopped_tables.iter().any(is_own)
         {
             return Some(ReplicaRecord::Opened(Vec::new()));
         }
         // A team for which nothing waits only has to let go of the log in the end. It needs time to load its state.
-        let settings = if ledger.is_awaited() { self.ledger.settings_of(&name.team) } else { PoolSettings::default() };
+        let settings = if ledger.is_awaited() || has_backlogs {
+            self.ledger.settings_of(&name.team)
+        } else {
+            PoolSettings::default()
+        };
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
         let is_lost = || is_behind_by(&self.ledger, crew.furthest, settings.max_lag);
         if settings.backpressure || !is_known || fork <= crew.furthest || !is_lost() {
+            return None;
+        }
+        let views = self.ledger.rules_of(&name.team).into_iter().flat_map(|rules| rules.views.iter());
+        // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
+        let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
+        // A fork with backlogs keeps its checkpoint, so once its views are stopped it can only catch up.
+        if has_backlogs && views.iter().all(|view| ledger.members.has_stopped(*view)) {
             return None;
         }
         tracing::warn!(team = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
@@ -253,9 +267,6 @@ impl Leader {
             name.team.pool(),
             settings.max_lag
         );
-        let views = self.ledger.rules_of(&name.team).into_iter().flat_map(|rules| rules.views.iter());
-        // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
-        let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
         Some(ReplicaRecord::Opened(
             views.into_iter().map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect(),
         ))

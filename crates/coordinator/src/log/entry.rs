@@ -87,7 +87,7 @@ pub enum Record {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplicaRecord {
     /// The team begins, or begins again, from the default team's checkpoint, which has the keyed tables. It has no
-    /// members yet, and these of its views are stopped.
+    /// members yet, and these of its views are stopped. A fork with sinks' backlogs keeps its own checkpoint instead.
     Opened(Vec<Failure>),
     /// It has neither views nor workers, and no longer keeps anything from being collected.
     Closed,

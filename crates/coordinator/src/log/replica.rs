@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
+use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::gateway::{PoolSettings, TeamRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
@@ -165,6 +166,10 @@ impl<'a> ReplicaLedger<'a> {
     fn has_running_views(&self) -> bool {
         let mut views = self.rules_of(&self.id.team).into_iter().flat_map(|rules| rules.views.iter());
         views.any(|view| !self.members.has_stopped(view))
+    }
+
+    pub fn owed_to_sinks(&self) -> OwedToSinks {
+        self.rules_of(&self.id.team).map(|rules| rules.owed_to_sinks).unwrap_or_default()
     }
 
     /// Whether the newest catalog gives the team this view.
@@ -406,6 +411,11 @@ impl Ledger {
     pub(super) fn apply_to_replica(&mut self, name: &Replica, record: &ReplicaRecord) {
         const OPEN: &str = "only an open pool has records";
         match record {
+            ReplicaRecord::Opened(stopped)
+                if self.is_open(name) && self.replica(name).owed_to_sinks() != OwedToSinks::Nothing =>
+            {
+                self.reopen_fork(name, stopped);
+            }
             ReplicaRecord::Opened(stopped) => {
                 let checkpoint = Arc::clone(self.default_replica().checkpoint);
                 let before = self.replicas.0.remove(name).unwrap_or_default();
@@ -512,6 +522,7 @@ mod tests {
                 ignored: Default::default(),
                 starting_share: None,
                 may_skip: false,
+                owed_to_sinks: Default::default(),
                 replicates: false,
                 forgetful: Vec::new(),
             };
@@ -578,6 +589,7 @@ mod tests {
                 ignored: Default::default(),
                 starting_share: None,
                 may_skip: false,
+                owed_to_sinks: Default::default(),
                 replicates: false,
                 forgetful: Vec::new(),
             });

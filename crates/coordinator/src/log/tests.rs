@@ -573,6 +573,7 @@ async fn coverage_outlives_its_views() {
         ignored: Default::default(),
         starting_share: None,
         may_skip: false,
+        owed_to_sinks: Default::default(),
         replicates: false,
         forgetful: Vec::new(),
     };
@@ -621,6 +622,7 @@ impl Keeping {
             ignored: Default::default(),
             starting_share: None,
             may_skip: false,
+            owed_to_sinks: Default::default(),
             replicates: false,
             forgetful,
         };

@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::control::Fault;
 use freshet_protocol::results::Failure;
 use freshet_protocol::step::Step;
@@ -311,8 +312,8 @@ impl Warden {
             return false;
         }
         // A view of a newer catalog may have taken over the dropped one's state, and would lose it. These epochs have finished
-        // once, so they are waited for unless there are signs that they never will again.
-        if stall.catalog < ledger.state.reached {
+        // once, so they are waited for unless there are signs that they never will again. So are those that a sink is due.
+        if stall.catalog < ledger.state.reached || ledger.owed_to_sinks() == OwedToSinks::AllEpochs {
             self.wasted = Duration::ZERO;
             return self.fatal_generations.len() > DEATHS_IN_REPLAY || self.troubled > PROBLEM_PATIENCE;
         }
@@ -528,6 +529,7 @@ mod tests {
             ignored: Default::default(),
             starting_share: None,
             may_skip: false,
+            owed_to_sinks: Default::default(),
             replicates: false,
             forgetful,
         };
@@ -631,6 +633,7 @@ mod tests {
             ignored: Default::default(),
             starting_share: None,
             may_skip: false,
+            owed_to_sinks: Default::default(),
             replicates: false,
             forgetful: Vec::new(),
         };

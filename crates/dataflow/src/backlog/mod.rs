@@ -2,10 +2,10 @@
 //!
 //! A backlog is ordinary state in the vnodes of its view's rows, so it is saved, undone, spilled and moved with them.
 //!
-//! Invariant: in each vnode, all entries that a backlog ever had add up to the rows of the view that it follows, less
-//! the rows at its start if it began without a snapshot. When it *switches* to another view, the old view's rows are kept
-//! as they were, and each vnode gets an entry with the difference. A snapshot is a switch from no view. Differences are
-//! worked out for a few vnodes in each epoch, so no size of view delays one. The pace does not affect their contents.
+//! Invariant: in each vnode, all entries that a backlog ever had add up to the rows of the view that it follows. When it
+//! *switches* to another view, the old view's rows are kept as they were, and each vnode gets an entry with the difference.
+//! A snapshot is a switch from no view, which a backlog has even if it is not to be sent. Differences are worked out for a
+//! few vnodes in each epoch, so no size of view delays one. The pace does not affect their contents.
 //!
 //! A view that has only lost its name goes on changing. The backlog gets its changes until the switch, which then works out
 //! all differences at once.
@@ -59,8 +59,10 @@ struct Following {
     placement: Option<Placement>,
     /// Whether the circuit computes those rows.
     is_running: bool,
-    /// The last one, unless it was a start without a snapshot.
+    /// The last one.
     switch: Option<Switch>,
+    /// The epoch of the first switch, if the sink wants no snapshot.
+    unwanted_snapshot: Epoch,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -148,8 +150,10 @@ impl Backlogs {
                     let repartitions =
                         backlog.following.placement.replace(placement).is_some_and(|old| old != placement);
                     let switch = Switch { epoch, time: work.time, former_rows: following.rows, repartitions };
-                    let has_difference = following.rows.is_some() || run.start != SinkStart::Now;
-                    backlog.following.switch = has_difference.then_some(switch);
+                    backlog.following.switch = Some(switch);
+                    if following.rows.is_none() && run.start == SinkStart::Now {
+                        backlog.following.unwanted_snapshot = epoch;
+                    }
                     (backlog.following.rows, backlog.compared) = (Some(rows), 0);
                     if former.is_some() {
                         backlog.compare(state, epoch, &owned, usize::MAX);
@@ -245,7 +249,9 @@ impl Backlogs {
 impl Backlog {
     /// Works out the differences of some more vnodes, until that has read `bytes_max`.
     fn compare(&mut self, state: &mut State, epoch: Epoch, owned: &[Vnode], bytes_max: usize) {
-        let (Some(switch), node, mut bytes) = (self.following.switch, node_of_rows(self.id), 0) else { return };
+        // A sink does not wait for a snapshot that it does not want.
+        let Some(switch) = self.following.switch.filter(|switch| switch.epoch > self.sent) else { return };
+        let (node, mut bytes) = (node_of_rows(self.id), 0);
         while let Some(&vnode) = owned.get(self.compared).filter(|_| bytes < bytes_max) {
             self.compared += 1;
             let mut head = Queues::open(state.tables(node, epoch)).head(vnode);

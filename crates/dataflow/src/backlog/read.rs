@@ -1,7 +1,7 @@
 //! Answers gateways' questions about a backlog.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use bytes::Bytes;
 use freshet_plan::SinkView;
@@ -10,8 +10,8 @@ use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::Changes;
 use freshet_state::Key;
 
-use super::queue::{KINDS, Kind, Label, Queues};
-use super::{Backlogs, FOLLOWING_SLOT, Following, node_of_gaps, node_of_rows};
+use super::queue::{Head, KINDS, Kind, Label, Queues};
+use super::{Backlogs, FOLLOWING_SLOT, Following, Switch, node_of_gaps, node_of_rows};
 use crate::lane::Lane;
 use crate::ledger::HOME;
 
@@ -36,15 +36,19 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     let (BacklogQuestion::Survey { after, .. }
     | BacklogQuestion::Epochs { after, .. }
     | BacklogQuestion::Page { after, .. }) = question;
+    let sent = match question {
+        BacklogQuestion::Survey { sent, newest_fork, .. } if newest_fork <= catalog.pools.teams.adopted => {
+            view.forks.values().map(|fork| fork.base).fold(sent, Epoch::min)
+        }
+        _ => Epoch(0),
+    };
     for lane in lanes.iter_mut() {
         let Backlogs { all, owned } = lane.circuit.backlogs.get_mut();
         let Some(backlog) = all.iter_mut().find(|backlog| backlog.id == id) else { continue };
         if after < backlog.sent {
             return BacklogReply::Sent;
         }
-        if let BacklogQuestion::Survey { sent, .. } = question
-            && sent > backlog.sent
-        {
+        if sent > backlog.sent {
             (backlog.sent, backlog.undeleted) = (sent, owned.len());
         }
     }
@@ -58,7 +62,8 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
         BacklogQuestion::Epochs { upto, bytes_max, .. } => {
             Reader::open(lanes, id, epoch, following, after).epochs(upto, bytes_max).map(BacklogReply::Epochs)
         }
-        BacklogQuestion::Page { upto, from, until, bytes_max, .. } => {
+        BacklogQuestion::Page { upto, from, until, bytes_max, is_whole, .. } => {
+            let following = if is_whole { Following { unwanted_snapshot: Epoch(0), ..following } } else { following };
             Reader::open(lanes, id, epoch, following, after).page(upto, from, until, bytes_max)
         }
     };
@@ -67,7 +72,7 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
 
 /// The gaps that have not ended by an epoch, and the repartitions since. `None` if some have been deleted.
 fn survey_home(lane: &mut Lane, view: &SinkView, epoch: Epoch, after: Epoch) -> Option<Survey> {
-    let mut gaps = Vec::<Gap>::new();
+    let (mut gaps, mut gap_ends) = (Vec::<Gap>::new(), BTreeMap::new());
     if !lane.owned[HOME.index()] {
         return Some(Survey::default());
     }
@@ -80,13 +85,14 @@ fn survey_home(lane: &mut Lane, view: &SinkView, epoch: Epoch, after: Epoch) -> 
             [0] => {
                 let start = gaps.pop().map_or(after, |gap| gap.start);
                 gaps.push(Gap { start, end: Some(label.epoch) });
+                gap_ends.insert(label.epoch, label.time);
             }
             _ => gaps.push(Gap { start: label.epoch, end: None }),
         }
     }
     gaps.extend((is_in_gap && gaps.is_empty()).then_some(Gap { start: after, end: None }));
     let repartitions = queues.after(HOME, &head, Kind::Differences, after).map(|(_, label)| label.epoch).collect();
-    Some(Survey { gaps, repartitions, forks: view.forks.clone(), ..Survey::default() })
+    Some(Survey { gaps, gap_ends, repartitions, forks: view.forks.clone(), ..Survey::default() })
 }
 
 /// Reads what follows `after` in all of a worker's vnodes. Its methods give `None` if some of that has been deleted.
@@ -116,14 +122,26 @@ impl<'a> Reader<'a> {
         Vnode::all().skip(from.index()).filter_map(queues_of)
     }
 
+    /// The epoch after which it reads a queue.
+    fn start_of(&self, kind: Kind) -> Epoch {
+        match kind {
+            Kind::Changes => self.after,
+            Kind::Differences => self.after.max(self.following.unwanted_snapshot),
+        }
+    }
+
+    fn due_in(&self, head: &Head) -> Option<Switch> {
+        self.following.due_in(head).filter(|switch| switch.epoch > self.start_of(Kind::Differences))
+    }
+
     fn survey(&self, of_home: Survey) -> Option<Survey> {
         let mut survey = Survey { began: self.following.began, ..of_home };
         for (vnode, queues) in self.vnodes(Vnode(0)) {
             let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
-            let due = self.following.due_in(&head).filter(|switch| switch.epoch > self.after);
+            let due = self.due_in(&head);
             survey.add(Survey { oldest: due.map(|switch| (switch.epoch, switch.time)), ..Survey::default() });
             for kind in KINDS {
-                if let Some((_, label)) = queues.after(vnode, &head, kind, self.after).next() {
+                if let Some((_, label)) = queues.after(vnode, &head, kind, self.start_of(kind)).next() {
                     let (oldest, bytes) = (Some((label.epoch, label.time)), head.bytes_from(kind, &label));
                     survey.add(Survey { oldest, bytes, ..Survey::default() });
                 }
@@ -139,10 +157,10 @@ impl<'a> Reader<'a> {
             |(number, label): (u64, Label), rest| Reverse(((label.epoch, label.time), rest, number, label.bytes()));
         for (vnode, queues) in self.vnodes(Vnode(0)) {
             let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
-            let due = self.following.due_in(&head).filter(|switch| switch.epoch > self.after);
+            let due = self.due_in(&head);
             next = next.or(due.map(|switch| (switch.epoch, switch.time)));
             for kind in KINDS {
-                let mut rest = queues.after(vnode, &head, kind, self.after);
+                let mut rest = queues.after(vnode, &head, kind, self.start_of(kind));
                 if let Some(first) = rest.next() {
                     fronts.push(front(first, rests.len()));
                     rests.push((queues, vnode, kind, rest));
@@ -175,13 +193,13 @@ impl<'a> Reader<'a> {
                 break;
             }
             let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
-            if self.following.due_in(&head).is_some_and(|switch| self.after < switch.epoch && switch.epoch <= upto) {
+            if self.due_in(&head).is_some_and(|switch| switch.epoch <= upto) {
                 return Some(BacklogReply::NotReady);
             }
             let (mut rows, mut netted_bytes) = (Changes::default(), 0);
             for kind in KINDS {
                 for (number, _) in
-                    queues.after(vnode, &head, kind, self.after).take_while(|(_, label)| label.epoch <= upto)
+                    queues.after(vnode, &head, kind, self.start_of(kind)).take_while(|(_, label)| label.epoch <= upto)
                 {
                     let entry = queues.rows(vnode, kind, number);
                     for (row, count) in Changes::read(entry) {

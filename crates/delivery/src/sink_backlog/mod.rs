@@ -14,14 +14,15 @@ use freshet_protocol::backlog::{
 };
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::team::Replica;
-use freshet_protocol::{Epoch, TeamId, Timestamp, VNODES, Vnode};
+use freshet_protocol::{Epoch, Generation, TeamId, Timestamp, VNODES, Vnode};
 use freshet_rows::lookup::RowLayout;
 use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Cluster, Uplink};
 use futures::FutureExt;
+use futures::future::join_all;
 use tokio::time::timeout;
 
-use self::route::{Holder, Leg, Route};
+use self::route::{Holder, Hop, Leg, Route};
 
 /// Of all workers together. A worker computes no epoch while it makes its part, which takes a few milliseconds.
 const PAGE_BYTES: u64 = 512 << 10;
@@ -110,9 +111,15 @@ impl Backlogs {
 
     /// Finds what follows `after`, and lets the workers delete the epochs up to `sent`.
     pub async fn survey(&self, after: Epoch, sent: Epoch) -> Result<Outstanding, BacklogError> {
-        let (mut survey, mut legs, checkpoint) = (Survey::default(), Vec::new(), self.checkpoint().await);
-        let mut ready = checkpoint;
-        let (asked, twin) = (BacklogQuestion::Survey { after, sent }, Replica::of(&self.team).other_twin());
+        let with_newest_fork = |cluster: &Cluster| {
+            let forks = cluster.status()?.teams.iter().filter_map(|team| Some(team.name.forked_from()?.1));
+            Some((checkpoint_of(cluster, &self.team)?, forks.max().unwrap_or_default()))
+        };
+        // Any fork that this status lacks begins from this checkpoint, or from a later one.
+        let (checkpoint, newest_fork) = self.uplink.until(with_newest_fork).await;
+        let asked = BacklogQuestion::Survey { after, sent: sent.min(checkpoint), newest_fork };
+        let (mut survey, mut legs, mut ready) = (Survey::default(), Vec::new(), checkpoint);
+        let twin = Replica::of(&self.team).other_twin();
         for view in &self.views {
             if self.uplink.cluster().computed_by(&twin).is_some() {
                 // Twin B only has to hear what it may delete, and the first poll sends the question.
@@ -120,22 +127,19 @@ impl Backlogs {
                 self.uplink.only(twin.clone()).ask(question).now_or_never();
             }
             let first = self.survey_team(&self.team, view.backlog, asked).await?;
-            let (mut forks, mut awaits_forks) = (Vec::new(), false);
-            let has_ended_gap = first.survey.gaps.iter().any(|gap| gap.end.is_some());
-            for (fork, backlog) in first.survey.forks.iter().filter(|_| has_ended_gap) {
-                match self.survey_fork(fork, *backlog, view.backlog, after).await {
-                    Some(Err(BacklogError::Lost)) => {}
-                    Some(holder) => forks.push(holder?),
-                    None => awaits_forks = true,
-                }
+            let forks = first.survey.forks.iter().filter(|_| !first.survey.gaps.is_empty());
+            let forks = join_all(forks.map(|(fork, copy)| self.survey_fork(fork, copy, view.backlog, after))).await;
+            let (lacks_forks, mut holders) = (forks.iter().any(Option::is_none), vec![first]);
+            for fork in forks.into_iter().flatten().filter(|fork| !matches!(fork, Err(BacklogError::Lost))) {
+                holders.push(fork?);
             }
-            let route = Route::find(&first, &forks, awaits_forks, after)?;
-            ready = ready.min(route.legs.last().expect("a route has a leg").upto);
-            forks.retain(|fork| route.legs.iter().any(|leg| leg.team == fork.team));
-            for holder in forks.into_iter().chain([first]) {
-                survey.add(Survey { gaps: Vec::new(), ..holder.survey });
+            let route = Route::find(&holders, lacks_forks, after)?;
+            ready = ready.min(route.legs.last().map_or(after, |leg| leg.upto));
+            for Holder { survey: Survey { began, oldest, bytes, .. }, .. } in holders {
+                survey.add(Survey { began, oldest, bytes, ..Survey::default() });
             }
-            survey.gaps.extend(route.gaps);
+            let oldest = route.legs.iter().find_map(|leg| Some((leg.upto, leg.hop.as_ref()?.time)));
+            survey.add(Survey { oldest, gaps: route.gaps, repartitions: route.repartitions, ..Survey::default() });
             legs.push(route.legs);
         }
         while let Some(gap) = survey.gaps.iter().find(|gap| gap.contains(ready)) {
@@ -144,13 +148,16 @@ impl Backlogs {
         Ok(Outstanding { ready: (ready > after && ready >= survey.began).then_some(ready), survey, legs })
     }
 
-    /// The forks that have no change after `sent`, and will get none.
+    /// The forks that the sink has left behind once it has sent this epoch, and that will never have a later one.
     pub async fn spent_forks(&self, sent: Epoch) -> Vec<(BacklogId, TeamId)> {
         let mut spent = Vec::new();
         for view in &self.views {
-            for (fork, backlog) in &view.forks {
-                let is_spent = match self.survey_fork(fork, *backlog, view.backlog, sent).await {
-                    Some(Ok(it)) => it.survey.gaps.iter().any(|gap| gap.end.is_none() && gap.contains(sent.next())),
+            for (fork, copy) in view.forks.iter().filter(|(_, copy)| !copy.has_view) {
+                let is_spent = match self.survey_fork(fork, copy, view.backlog, sent).await {
+                    Some(Ok(it)) => {
+                        it.survey.forks.get(fork).is_some_and(|reached| !reached.has_view)
+                            && it.gap_at(sent).is_some_and(|gap| gap.end.is_none())
+                    }
                     Some(Err(error)) => error == BacklogError::Lost,
                     None => false,
                 };
@@ -160,18 +167,19 @@ impl Backlogs {
         spent
     }
 
-    /// `None` if the backlog is not complete, or the fork does not answer just now.
+    /// `None` if the fork does not answer just now.
     async fn survey_fork(
         &self,
         fork: &TeamId,
-        backlog: ForkedBacklog,
+        copy: &ForkedBacklog,
         id: BacklogId,
         after: Epoch,
     ) -> Option<Result<Holder, BacklogError>> {
-        let asked =
-            (backlog == ForkedBacklog::Complete).then_some(BacklogQuestion::Survey { after, sent: Epoch(0) })?;
-        let surveyed = timeout(FORK_WAIT_MAX, self.survey_team(fork, id, asked)).await;
-        surveyed.ok().filter(|surveyed| !matches!(surveyed, Err(BacklogError::ForkClosed)))
+        let asked = BacklogQuestion::Survey { after, sent: Epoch(0), newest_fork: Generation(0) };
+        match timeout(FORK_WAIT_MAX, self.survey_team(fork, id, asked)).await.ok()? {
+            Err(BacklogError::ForkClosed) => None,
+            surveyed => Some(surveyed.map(|holder| Holder { base: Some(copy.base), ..holder })),
+        }
     }
 
     async fn survey_team(&self, team: &TeamId, id: BacklogId, asked: BacklogQuestion) -> Result<Holder, BacklogError> {
@@ -182,7 +190,7 @@ impl Backlogs {
             survey.add(part);
         }
         let last_known = survey.gaps.get(Survey::GAPS_MAX - 1).map_or(checkpoint, |gap| gap.start);
-        Ok(Holder { team: team.clone(), checkpoint: checkpoint.min(last_known), survey })
+        Ok(Holder { team: team.clone(), base: None, checkpoint: checkpoint.min(last_known), survey })
     }
 
     /// Begins to read the view at this position. Each epoch is a span of its own, but a gap is netted with its end.
@@ -194,6 +202,7 @@ impl Backlogs {
             legs: &outstanding.legs[view],
             upto: unread.upto,
             team: &self.team,
+            hop: None,
             unread: Span { upto: unread.after, ..unread },
             is_merged: false,
             whole: VecDeque::new(),
@@ -257,8 +266,9 @@ pub struct BacklogReader<'a> {
     /// The legs that it has yet to begin, and the epoch at which it ends.
     legs: &'a [Leg],
     upto: Epoch,
-    /// That of the present leg.
+    /// Those of the present leg.
     team: &'a TeamId,
+    hop: Option<&'a Hop>,
     /// The epochs of that leg that are neither in `whole` nor in `paged`.
     unread: Span,
     is_merged: bool,
@@ -281,18 +291,19 @@ impl BacklogReader<'_> {
             if let Some(piece) = self.whole.pop_front() {
                 return Ok(Some(piece));
             } else if let Some((span, time, from)) = self.paged {
-                if self.outstanding.is_repartitioned(span) {
+                if self.hop.is_some() || self.outstanding.is_repartitioned(span) {
                     self.regroup(span, time, from).await?;
                     continue;
                 }
-                let BacklogPage { vnodes, next } = self.read_page(span, from).await?;
+                let BacklogPage { vnodes, next } = self.read_page(self.team, span, from).await?;
                 self.paged = next.map(|next| (span, time, next));
                 return Ok(Some(Piece { span, time, vnodes }));
             } else if self.unread.after >= self.unread.upto {
                 let Some(leg) = self.legs.split_off_first() else { return Ok(None) };
-                (self.team, self.unread.upto) = (&leg.team, leg.upto.min(self.upto));
-            } else if self.is_merged {
-                self.paged = Some((self.unread, self.outstanding.survey.oldest.unwrap_or_default().1, Vnode(0)));
+                (self.team, self.hop, self.unread.upto) = (&leg.team, leg.hop.as_ref(), leg.upto.min(self.upto));
+            } else if self.is_merged || self.hop.is_some() {
+                let time = self.hop.map_or(self.outstanding.survey.oldest.unwrap_or_default().1, |hop| hop.time);
+                self.paged = Some((self.unread, time, Vnode(0)));
                 self.unread.after = self.unread.upto;
             } else {
                 self.read_epochs().await?;
@@ -350,10 +361,12 @@ impl BacklogReader<'_> {
     async fn regroup(&mut self, span: Span, time: Timestamp, from: Vnode) -> Result<(), BacklogError> {
         let layout = RowLayout::new(&Vec::from_iter(self.view.columns.iter().map(|column| column.ty)));
         let (mut kept, mut bytes, mut key) = (BTreeMap::<Vnode, Changes>::new(), 0, Vec::new());
-        let (mut unread, mut until) = (Some(Vnode(0)), None);
-        while let Some(first) = unread {
-            let page = self.read_page(span, first).await?;
-            unread = page.next;
+        let added = Span { after: self.hop.map_or(span.after, |hop| hop.taken_back.after), ..span };
+        let (mut unread, mut until) = (vec![(self.team, added, 1, Vnode(0))], None);
+        unread.extend(self.hop.map(|hop| (&hop.from, hop.taken_back, -1, Vnode(0))));
+        while let Some((team, span, sign, first)) = unread.pop() {
+            let page = self.read_page(team, span, first).await?;
+            unread.extend(page.next.map(|next| (team, span, sign, next)));
             for (row, count) in page.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
                 key.clear();
                 match &self.view.key {
@@ -362,7 +375,7 @@ impl BacklogReader<'_> {
                 }
                 let vnode = vnode_of(&key);
                 if from <= vnode && until.is_none_or(|until| vnode < until) {
-                    kept.entry(vnode).or_default().push(row, count);
+                    kept.entry(vnode).or_default().push(row, count.wrapping_mul(sign));
                     bytes += row.len() as u64;
                 }
             }
@@ -378,12 +391,13 @@ impl BacklogReader<'_> {
         Ok(())
     }
 
-    async fn read_page(&mut self, span: Span, from: Vnode) -> Result<BacklogPage, BacklogError> {
+    async fn read_page(&mut self, team: &TeamId, span: Span, from: Vnode) -> Result<BacklogPage, BacklogError> {
         let (Span { after, upto }, bytes_max, mut all) = (span, self.bytes_max(), BacklogPage::default());
         let until = Vnode((u64::from(from.0) + self.page_vnodes).min(VNODES as u64) as u16);
         all.next = (until.index() < VNODES).then_some(until);
-        let question = BacklogQuestion::Page { after, upto, from, until, bytes_max: 2 * bytes_max };
-        for reply in self.backlogs.ask(self.team, self.view.backlog, upto, question).await? {
+        let question =
+            BacklogQuestion::Page { after, upto, from, until, bytes_max: 2 * bytes_max, is_whole: self.hop.is_some() };
+        for reply in self.backlogs.ask(team, self.view.backlog, upto, question).await? {
             let BacklogReply::Page(page) = reply else { unreachable!("a page was asked for") };
             all.vnodes.extend(page.vnodes);
             all.next = all.next.into_iter().chain(page.next).min();

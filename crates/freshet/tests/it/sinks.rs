@@ -44,6 +44,16 @@ fn an_alert_that_came_and_went_while_its_view_was_forked_off_is_sent() {
 }
 
 #[test]
+fn no_alert_is_lost_if_a_forked_view_is_replaced_or_a_replacement_is_forked_off() {
+    check("replaced_in_forks");
+}
+
+#[test]
+fn a_sink_goes_on_after_its_view_was_stopped_in_a_fork() {
+    check("stopped_in_forks");
+}
+
+#[test]
 fn tables_of_postgresql_follow_their_views_together() {
     check("postgres");
 }

@@ -311,22 +311,17 @@ impl Gateway {
         let due: Vec<_> = moves
             .into_iter()
             .filter(|(view, replicas)| self.has_arrived(replicas) && !would_stop(*view, replicas, &stopped))
+            .filter(|(_, replicas)| !self.owes_epochs_to_sink(&version.catalog, replicas))
             .collect();
         let since = self.uplink.cluster().at_or_after(version.since).map(|sealed| sealed.time).unwrap_or_default();
         if due.is_empty() || due.len() < count && self.uplink.now().since(since) < GATHERING_MAX {
             return false;
         }
-        let arrived = self.uplink.cluster().newest().unwrap_or_default().epoch;
         let handover = async {
             for (_, replicas) in &due {
                 let built = replicas.iter().map(|replica| replica.since).max().unwrap_or_default();
                 for old in replicas.iter().filter(|replica| replica.purpose == Purpose::Leaving) {
                     self.delivery.until_visible_in(&old.team, |visible| visible.ready_in(&old.team) >= built).await;
-                    if version.catalog.sinks.forks().any(|fork| *fork == old.team) {
-                        // A sink changes teams in the epoch after the backfill, so the fork must have that one too.
-                        let has_saved = |it: &TeamStatus| it.name == old.team && it.checkpoint_epoch > arrived;
-                        self.uplink.until(|cluster| cluster.status()?.teams.iter().any(has_saved).then_some(())).await;
-                    }
                 }
             }
         };
@@ -353,6 +348,18 @@ impl Gateway {
             Ok(has_changed)
         };
         self.change_catalog(Planner::Own, end_moves).await.is_ok() && are_all
+    }
+
+    /// Whether the view is leaving a fork with backlogs, which has yet to save the epochs that the new team lacks.
+    fn owes_epochs_to_sink(&self, catalog: &Catalog, replicas: &[Replica]) -> bool {
+        let cluster = self.uplink.cluster();
+        let saved = |team: &TeamId| {
+            cluster.at_or_before(cluster.status()?.teams.iter().find(|it| it.name == *team)?.checkpoint_epoch)
+        };
+        serving(replicas).any(|new| {
+            let mut forks = replaced_by(new, replicas).filter(|old| catalog.sinks.forks().any(|it| *it == old.team));
+            forks.any(|old| saved(&old.team).is_none_or(|saved| saved.ready_in(&new.team) < new.since))
+        })
     }
 
     /// Whether every team that is to serve a view has built it, and has caught up with any that it replaces in its pool.

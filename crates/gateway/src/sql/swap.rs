@@ -8,6 +8,7 @@
 //! the request up.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_plan::{Catalog, GivenUp, Outcome, PendingSwap, Relation, assigned_pools};
@@ -57,19 +58,32 @@ impl Gateway {
         request: CatalogVersion,
         commit: Option<&mut Commit>,
     ) -> Result<Epoch> {
-        let gateway = self.clone();
+        let for_sinks = Arc::new(Mutex::new(Vec::new()));
+        let (gateway, lacking) = (self.clone(), for_sinks.clone());
         let swap = move |catalog: &mut Catalog| {
             let Some(pending) = pending_since(catalog, request) else { return Ok(false) };
             match gateway.stop_that_fails(catalog, pending) {
                 Some(reason) => freshet_sql::abandon_swap(catalog, request, reason),
-                None if gateway.is_built(catalog, pending) => freshet_sql::swap_request(catalog, request)?,
+                None if gateway.is_built(catalog, pending) => {
+                    let (sinks, mut lacking) = (catalog.sinks.clone(), lacking.lock().unwrap());
+                    freshet_sql::swap_request(catalog, request)?;
+                    // The view of a sink that the request creates may have been forked off by now.
+                    *lacking = gateway.views_that_sinks_lack(&sinks, catalog)?;
+                    return Ok(lacking.is_empty());
+                }
                 None => return Ok(false),
             }
             Ok(true)
         };
         let reason = match self.change_with_writes(Planner::Statement { running, builds: false }, swap, commit).await {
             Err(error) if !matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => error.message,
-            outcome => return outcome,
+            outcome => {
+                let views = std::mem::take(&mut *for_sinks.lock().unwrap());
+                if !views.is_empty() {
+                    self.fetch_views_for_sinks(running, views).await?;
+                }
+                return outcome;
+            }
         };
         self.give_up(request, reason).await
     }

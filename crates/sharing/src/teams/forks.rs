@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Op, Purpose, Relation, Task, Team, TeamPhase};
-use freshet_protocol::backlog::ForkedBacklog;
+use freshet_plan::{Catalog, Op, Purpose, Relation, Sink, Task, Team, TeamPhase};
+use freshet_protocol::backlog::{ForkedBacklog, OwedToSinks};
 use freshet_protocol::status::{ClusterState, Status, TeamStatus};
-use freshet_protocol::{TableId, TeamId, Timestamp, ViewId};
+use freshet_protocol::{Epoch, TableId, TeamId, Timestamp, ViewId};
 
-use super::placing::has_sink;
+use super::placing::{has_sink, is_followed};
 
 /// A fork is cheap while its workers are less busy than this, and it is no further behind than this.
 const CHEAP_BUSY_MAX: f32 = 0.25;
@@ -29,7 +29,7 @@ pub fn unadopted_forks<'a>(catalog: &Catalog, status: &'a Status) -> Vec<&'a Tea
 /// Has the draft of a catalog give each new fork its views, and tells whether there is any. The draft must change nothing else.
 pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
     let forks = unadopted_forks(catalog, status);
-    for TeamStatus { name, fork, .. } in &forks {
+    for TeamStatus { name, fork, checkpoint_epoch, .. } in &forks {
         let (parent, generation) = name.forked_from().expect("it is a fork");
         let mut taken = Vec::new();
         for view in catalog.with_readers(fork.as_ref().map_or(&[], |fork| &fork.views)) {
@@ -37,11 +37,11 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
             if let Some(replica) = replicas.iter_mut().find(|replica| replica.team == parent) {
                 replica.team = name.clone();
                 catalog.pools.replicas.insert(view, replicas);
-                taken.push(Relation::View(view));
+                taken.push(view);
             }
         }
-        copy_backlogs(catalog, name, &taken);
-        let used = catalog.relations_behind(taken);
+        copy_backlogs(catalog, name, *checkpoint_epoch, &taken);
+        let used = catalog.relations_behind(taken.into_iter().map(Relation::View));
         let is_unused =
             |table: &TableId| catalog.tables[table].key.is_some() && !used.contains(&Relation::Table(*table));
         let lacks = catalog.tables.keys().copied().filter(is_unused).collect();
@@ -52,33 +52,49 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
 }
 
 /// Has a new fork go on with its parent's backlogs of the views that it takes, for the sinks that need every epoch.
-fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, taken: &[Relation]) {
-    for sink in catalog.sinks.by_name.values_mut().filter(|sink| !sink.settings.merges_epochs()) {
-        for followed in sink.views.iter_mut().filter(|it| taken.contains(&Relation::View(it.view))) {
-            if fork.parent() == TeamId::first(&sink.pool) || followed.forks.remove(&fork.parent()).is_some() {
-                followed.forks.insert(fork.clone(), ForkedBacklog::Growing(followed.view));
-            }
-        }
-    }
-}
-
-/// Completes the backlog of each fork that has handed its view back. One whose view was replaced or resumed instead is
-/// given up, since that fork may never get through its epochs.
-pub(super) fn complete_backlogs(catalog: &mut Catalog) {
+fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, checkpoint: Epoch, taken: &[ViewId]) {
     let mut sinks = std::mem::take(&mut catalog.sinks.by_name);
-    for sink in sinks.values_mut() {
-        for followed in &mut sink.views {
-            let is_wanted =
-                |backlog| [ForkedBacklog::Growing(followed.view), ForkedBacklog::Complete].contains(&backlog);
-            followed.forks.retain(|_, backlog| sink.run.is_ok() && is_wanted(*backlog));
-            for (fork, backlog) in &mut followed.forks {
-                if catalog.replicas(followed.view).iter().all(|replica| replica.team != *fork) {
-                    *backlog = ForkedBacklog::Complete;
-                }
+    for sink in sinks.values_mut().filter(|sink| !sink.settings.merges_epochs()) {
+        let of_first_team = (fork.parent() == TeamId::first(&sink.pool)).then_some(checkpoint);
+        for followed in sink.views.iter_mut().filter(|it| taken.iter().any(|view| is_followed(catalog, it, *view))) {
+            if let Some(base) = of_first_team.or(followed.forks.get(&fork.parent()).map(|parents| parents.base)) {
+                followed.forks.insert(fork.clone(), ForkedBacklog { base, has_view: true, is_stopped: false });
             }
         }
     }
     catalog.sinks.by_name = sinks;
+}
+
+/// Notes which forks still add to their backlogs. Only the sink gives a copy up, once it has sent that or has halted.
+pub(super) fn review_backlogs(catalog: &mut Catalog) {
+    let mut sinks = std::mem::take(&mut catalog.sinks.by_name);
+    for sink in sinks.values_mut() {
+        for followed in sink.views.iter_mut().filter(|followed| !followed.forks.is_empty()) {
+            followed.forks.retain(|_, _| sink.run.is_ok());
+            let stopped = catalog.with_readers(&Vec::from_iter(catalog.left_stopped.keys().copied()));
+            let views = Vec::from_iter(catalog.views.keys().filter(|view| is_followed(catalog, followed, **view)));
+            for (fork, backlog) in &mut followed.forks {
+                let is_here = |view: &&ViewId| catalog.replicas(**view).iter().any(|replica| replica.team == *fork);
+                let are_stopped = views.iter().copied().filter(is_here).map(|view| stopped.contains(view)).min();
+                backlog.has_view = are_stopped.is_some();
+                backlog.is_stopped = are_stopped.unwrap_or(backlog.is_stopped);
+            }
+        }
+    }
+    catalog.sinks.by_name = sinks;
+}
+
+pub(crate) fn owed_to_sinks(catalog: &Catalog, team: &TeamId) -> OwedToSinks {
+    let backlogs = catalog.sinks.followed().filter_map(|(_, followed)| followed.forks.get(team));
+    let owed = backlogs.map(|it| if it.is_stopped { OwedToSinks::SavedEpochs } else { OwedToSinks::AllEpochs });
+    owed.max().unwrap_or_default()
+}
+
+/// Whether the fork has the backlog of each sink that needs every epoch of the view. Otherwise it must not serve the view.
+pub(super) fn has_backlogs_for(catalog: &Catalog, fork: &TeamId, view: ViewId) -> bool {
+    let needs_epochs = |sink: &&Sink| *sink.pool == *fork.pool() && sink.run.is_ok() && !sink.settings.merges_epochs();
+    let mut followed = catalog.sinks.by_name.values().filter(needs_epochs).flat_map(|sink| &sink.views);
+    followed.all(|followed| followed.forks.contains_key(fork) || !is_followed(catalog, followed, view))
 }
 
 /// Whether a sink waits for the view to be merged back. One that has many older forks yet to read does not.
@@ -135,7 +151,7 @@ impl ForkWatch {
                 due.push(fork.name.clone());
                 continue;
             };
-            // A sink reads a fork only after its merge, so that must not wait for the view to become cheap.
+            // A fork's backlog is freed only after its merge, so that must not wait for the view to become cheap.
             let is_awaited = views.iter().any(|view| is_awaited(catalog, *view, fork.name.pool()));
             let has_caught_up =
                 fork.state == ClusterState::Healthy && Duration::from_millis(fork.lag_ms) <= CHEAP_LAG_MAX;

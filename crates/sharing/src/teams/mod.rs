@@ -9,8 +9,8 @@ mod forks;
 mod organizer;
 mod placing;
 
-pub(crate) use forks::may_skip;
 pub use forks::{adopt_forks, unadopted_forks, views_served_by};
+pub(crate) use forks::{may_skip, owed_to_sinks};
 pub use organizer::{Organizer, Regrouping, TEAMS_FROM_WORKERS};
 pub use placing::move_views;
 pub(crate) use placing::{Loans, place_views};

@@ -3,12 +3,12 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Purpose, Relation, Replica, TeamPhase, View, assigned_pools};
+use freshet_plan::{Catalog, Purpose, Relation, Replica, SinkView, TeamPhase, View, assigned_pools};
 use freshet_protocol::kept::Kept;
 use freshet_protocol::{Name, TeamId, ViewId};
 
 use super::facts::Facts;
-use super::forks::complete_backlogs;
+use super::forks::{has_backlogs_for, review_backlogs};
 use crate::{Resumable, Unplannable};
 
 /// For each materialized view, the team that is to serve it in each of its pools.
@@ -118,7 +118,7 @@ pub(crate) fn place_views(old: &Catalog, new: &mut Catalog, loans: &mut Loans) -
     if !loans.lacking.is_empty() {
         return Err(Unplannable::LacksLoans(std::mem::take(&mut loans.lacking)));
     }
-    complete_backlogs(new);
+    review_backlogs(new);
     forget_ended_moves(new);
     Ok(())
 }
@@ -165,7 +165,7 @@ fn homes(catalog: &Catalog, drafted: impl Fn(ViewId) -> Vec<Replica>) -> Homes {
 fn fork_of_source(catalog: &Catalog, homes: &Homes, view: ViewId, pool: &str) -> Option<TeamId> {
     let sources = catalog.sources_of(view);
     let mut teams = views_among(sources.iter().copied()).filter_map(|source| homes.get(&source)).flatten();
-    let fork = teams.find(|team| team.is_fork() && team.pool() == pool)?;
+    let fork = teams.find(|team| team.is_fork() && team.pool() == pool && has_backlogs_for(catalog, team, view))?;
     let lacks = &catalog.pools.teams.by_id.get(fork)?.lacks;
     lacks.iter().all(|table| !sources.contains(&Relation::Table(*table))).then(|| fork.clone())
 }
@@ -183,10 +183,15 @@ fn first_home(catalog: &Catalog, facts: &Facts, homes: &Homes, view: ViewId, poo
     lacks.iter().all(|table| !sources.contains(&Relation::Table(*table))).then(|| home.clone())
 }
 
-/// Whether a sink of the pool follows the view, or will once the view has replaced another. Only a first team has sinks.
+/// Whether a sink of the pool [follows](is_followed) the view. Only a first team has sinks.
 pub(super) fn has_sink(catalog: &Catalog, view: ViewId, pool: &str) -> bool {
     let mut followed = catalog.sinks.by_name.values().filter(|sink| *sink.pool == *pool).flat_map(|sink| &sink.views);
-    followed.any(|followed| followed.view == view || followed.name == catalog.name_after_swap(view))
+    followed.any(|followed| is_followed(catalog, followed, view))
+}
+
+/// Whether a sink gets this view's changes, or will once the view has replaced another.
+pub(super) fn is_followed(catalog: &Catalog, followed: &SinkView, view: ViewId) -> bool {
+    followed.view == view || followed.name == catalog.name_after_swap(view)
 }
 
 /// Has the draft of a catalog move these views to these teams, unless the teams compute them already. Tells whether any moves.

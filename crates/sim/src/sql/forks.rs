@@ -11,7 +11,7 @@ use freshet_delivery::sink_backlog::Backlogs;
 use freshet_plan::{Catalog, Purpose, Relation, Replica};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::status::Status;
-use freshet_protocol::{Epoch, TeamId, Timestamp};
+use freshet_protocol::{Epoch, TeamId, Timestamp, ViewId};
 use freshet_sharing::{Organizer, Unplannable, adopt_forks, unadopted_forks};
 use freshet_store::Block;
 use futures::future::{join_all, join3};
@@ -22,7 +22,7 @@ use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, sinks, subscriber, t
 use crate::world::{Dice, World};
 
 /// The organizer's clock advances by this much with each batch, so that its patience soon ends.
-const ORGANIZER_STEP: Duration = Duration::from_secs(2);
+pub(super) const ORGANIZER_STEP: Duration = Duration::from_secs(2);
 /// In tiny steps a view can really be costly. A fork that keeps its workers over a quarter busy for this long may stay.
 const COSTLY_FOR: Duration = Duration::from_secs(45);
 
@@ -113,7 +113,7 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
     Forked { forks: forks.len(), skipped }
 }
 
-fn end_due_moves(catalog: &mut Catalog, status: &Status, sealed: impl Fn(Epoch) -> Option<Sealed>) -> bool {
+pub(super) fn end_due_moves(catalog: &mut Catalog, status: &Status, sealed: impl Fn(Epoch) -> Option<Sealed>) -> bool {
     let epochs = catalog.epochs.clone();
     let has_built = |replica: &Replica| {
         let mut teams = status.teams.iter().filter(|team| team.name == replica.team && !team.is_building);
@@ -135,7 +135,7 @@ fn end_due_moves(catalog: &mut Catalog, status: &Status, sealed: impl Fn(Epoch) 
 
 impl Client<'_> {
     /// A sink's view is merged back however costly it is.
-    fn has_forks_to_merge(&self, busy_since: &mut BTreeMap<TeamId, Instant>, has_sinks: bool) -> bool {
+    pub(super) fn has_forks_to_merge(&self, busy_since: &mut BTreeMap<TeamId, Instant>, has_sinks: bool) -> bool {
         let Some(status) = self.world.status() else { return true };
         let mut forks = status.teams.iter().filter(|team| team.name.is_fork());
         let busy = forks.clone().filter(|fork| !has_sinks && 4.0 * fork.load > fork.workers as f32);
@@ -144,7 +144,7 @@ impl Client<'_> {
         forks.any(|fork| busy_since.get(&fork.name).is_none_or(|since| since.elapsed() < COSTLY_FOR))
     }
 
-    fn replicas_of(&self, view: &View) -> (freshet_protocol::ViewId, Vec<Replica>) {
+    fn replicas_of(&self, view: &View) -> (ViewId, Vec<Replica>) {
         let Some(Relation::View(id)) = self.catalog.find(view.name) else { panic!("there is no view {}", view.name) };
         (id, self.catalog.replicas(id).into_owned())
     }
@@ -155,12 +155,12 @@ impl Client<'_> {
     }
 
     /// Has one of the teams that compute the view halt for it.
-    fn find_costly(&mut self, view: &View) {
+    pub(super) fn find_costly(&mut self, view: &View) {
         let (id, replicas) = self.replicas_of(view);
         self.world.recorder.history().costly = Some((replicas[self.dice.within(0..replicas.len())].team.clone(), id));
     }
 
-    async fn release_forks(&mut self, status: &Status, sent: &BTreeMap<&str, Cell<Epoch>>) {
+    pub(super) async fn release_forks(&mut self, status: &Status, sent: &BTreeMap<&str, Cell<Epoch>>) {
         let (uplink, mut spent) = (self.world.uplink(&mut self.dice), Vec::new());
         for (name, sink) in &self.catalog.sinks.by_name {
             spent.extend(Backlogs::new(&uplink, sink).spent_forks(sent[&**name].get()).await);
@@ -168,7 +168,7 @@ impl Client<'_> {
         self.try_change(status, |catalog| catalog.sinks.release_forks(&spent)).await;
     }
 
-    async fn follow_catalog(&mut self) {
+    pub(super) async fn follow_catalog(&mut self) {
         let newest = self.world.uplink(&mut self.dice).cluster().newest().unwrap_or_default().catalog;
         if newest.version > self.catalog.version
             && let Some(catalog) = self.read_catalog(newest).await
@@ -179,7 +179,7 @@ impl Client<'_> {
     }
 
     /// Offers a change of the catalog once, if it changes anything and can be planned.
-    async fn try_change(&mut self, status: &Status, change: impl FnOnce(&mut Catalog) -> bool) {
+    pub(super) async fn try_change(&mut self, status: &Status, change: impl FnOnce(&mut Catalog) -> bool) {
         let (uplink, old) = (self.world.uplink(&mut self.dice), self.catalog.clone());
         let mut new = Catalog { version: old.version.next(), ..old.clone() };
         new.epochs.insert(old.version, self.catalog_since);
@@ -190,7 +190,11 @@ impl Client<'_> {
         new.note_redefinitions(&old);
         let loans = self.read_kept(status.kept.iter().filter(|kept| kept.lent_until.is_some())).await;
         let is_building = |team: &TeamId| newest.building.contains_key(team);
-        match freshet_sharing::update_teams(&old, &mut new, is_building, |_| Vec::new(), &loans.unwrap_or_default()) {
+        let stopped = |team: &TeamId| {
+            let is_here = |view: &ViewId| old.replicas(*view).iter().any(|replica| replica.team == *team);
+            old.left_stopped.keys().copied().filter(is_here).collect()
+        };
+        match freshet_sharing::update_teams(&old, &mut new, is_building, stopped, &loans.unwrap_or_default()) {
             Ok((builds, teams)) => {
                 let change =
                     uplink.alter(old.version, Block::pack(&new.encode()), table_rules(&new), builds, teams, None);

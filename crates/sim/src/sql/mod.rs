@@ -4,6 +4,7 @@
 //! hold, and computes each answer from that.
 
 mod changes;
+mod forked_sinks;
 mod forks;
 mod sinks;
 mod stops;
@@ -26,6 +27,7 @@ use freshet_uplink::{Unread, Upload};
 use tokio::time::{sleep, timeout};
 
 pub use self::changes::{Changed, change_views};
+pub use self::forked_sinks::change_forked_views;
 pub use self::forks::{Forked, fork_and_merge};
 pub use self::sinks::send_views;
 pub use self::stops::stop_and_resume;

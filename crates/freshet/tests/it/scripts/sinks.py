@@ -234,6 +234,56 @@ def forks():
             assert until(lambda: len(cluster.status()["teams"]) == 1, 60), cluster.status()["teams"]
 
 
+# A row with a large n is costly, and is no alert.
+ALERTS = "SELECT id, n FROM t WHERE length(md5(repeat(md5(id::text), n))) = 32 * n"
+
+
+def come_and_go(cluster, key):
+    """One alert comes and goes, and another takes the place of the one before it. Returns the four events."""
+    cluster.run("INSERT INTO t VALUES (0, 1)")
+    cluster.run("DELETE FROM t WHERE id = 0")
+    cluster.run(f"INSERT INTO t VALUES ({key}, 1)")
+    cluster.run(f"DELETE FROM t WHERE id = {key - 1}")
+    return [(None, (0, 1)), ((0, 1), None), (None, (key, 1)), ((key - 1, 1), None)]
+
+
+@contextlib.contextmanager
+def cluster_with_alerts():
+    with Receiver() as receiver, cluster_with(receiver.secret, workers=2) as cluster:
+        sink = f"CREATE SINK s FROM alerts WITH ({receiver.options('s')}, snapshot = false)"
+        send(cluster, "INSERT INTO t VALUES (1, 1)", f"CREATE MATERIALIZED VIEW alerts AS {ALERTS}; {sink}")
+        yield receiver, cluster
+        assert until(lambda: len(cluster.status()["teams"]) == 1, 180), cluster.status()["teams"]
+
+
+def replaced_in_forks():
+    with cluster_with_alerts() as (receiver, cluster):
+        cluster.run("INSERT INTO t SELECT generate_series(101, 4100), 12000")
+        assert until(lambda: cluster.forked() == {"alerts"}, 60)
+        events = come_and_go(cluster, 2)
+        cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE n = 1 OR id = 101")
+        events += [(None, (101, 12000)), *come_and_go(cluster, 3)]
+        assert have_sent(cluster, within=300), show_sinks(cluster)
+        equal(taken(receiver, "s"), events)
+
+        cluster.run(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}")
+        events = [((101, 12000), None), *come_and_go(cluster, 4)]
+        assert have_sent(cluster, within=300), show_sinks(cluster)
+        equal(taken(receiver, "s"), events)
+
+
+def stopped_in_forks():
+    with cluster_with_alerts() as (receiver, cluster):
+        for key, waits_for_max_lag in ((2, True), (3, False)):
+            cluster.run("INSERT INTO t SELECT generate_series(101, 200000), 12000")
+            events = come_and_go(cluster, key)
+            cluster.run("DELETE FROM t WHERE id > 100")
+            assert until(lambda: any(fork["lag_ms"] > 2000 for fork in cluster.status()["forks"]), 60)
+            assert not waits_for_max_lag or cluster.stop_spinners("alerts")
+            send(cluster, "ALTER MATERIALIZED VIEW alerts RESUME")
+            equal(sorted(taken(receiver, "s"), key=str), sorted(events[2:], key=str))
+
+
 def postgres():
     with Postgres() as server, cluster_with() as cluster:
         to = postgres_options(server)
