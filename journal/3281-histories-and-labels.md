@@ -6,7 +6,8 @@ Replacing a view that read a table's `history` backfilled it without asking, and
 Always asking for `history = 'discard'` would be safe. But with a history of 400 days it would refuse every edit for over a year for nothing, and teach people to write the option without thought.
 No version leaves before it has been superseded for as long as the history says, so none leaves a history that is younger than that. The ledger now keeps the time at which each history began, and forgets it for good once the history has reached its length. The check for retentions asks for that too.
 
-We went through the other statements that build a view again. A new pool, `TRUNCATE`, new labels and the replacement of a source were refused already, and `RESUME`, an unchanged query and a namesake in another schema keep the state.
+We went through the other statements that build a view again. A new pool, `TRUNCATE`, new labels and the replacement of a source were refused already, and `RESUME` and an unchanged query keep the state.
+We had taken a namesake in another schema to do so too, and the test proved us wrong. Once a table had gained a column, the same query got a wider plan and was backfilled, so a swap of schemas dropped its history, also over a retention. The older view is now planned again for the comparison.
 A keyed row that expires is deleted, so it leaves running views too, and a backfill loses nothing by it.
 
 ## An enum sorted wrongly

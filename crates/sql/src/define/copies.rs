@@ -25,7 +25,15 @@ impl Definer<'_> {
                 && is_running
                 && !view.reads.contains(&Relation::View(catalog.original(*id)))
                 && original.materialized.as_ref().is_some_and(|it| {
-                    it.pools == own.pools && over_originals(catalog, &it.plan) == over_originals(catalog, &own.plan)
+                    let is_own = |plan: &Plan| over_originals(catalog, plan) == over_originals(catalog, &own.plan);
+                    // Its plan may be from an earlier release, or from before its tables got more columns.
+                    let planned_anew = || self.bind_again(*id, true).ok()?.optimized;
+                    let has_history = self.forgetful_table(&it.plan).is_some();
+                    it.pools == own.pools
+                        && (is_own(&it.plan)
+                            || has_history
+                                && it.plan.types == own.plan.types
+                                && planned_anew().is_some_and(|anew| is_own(&anew.plan)))
                 })
         };
         let schemas = catalog.schemas.keys().map(String::as_str).chain([PUBLIC]);
