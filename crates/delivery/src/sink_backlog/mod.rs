@@ -90,7 +90,7 @@ impl Outstanding {
     }
 
     pub fn reads_forks(&self) -> bool {
-        self.legs.iter().flatten().any(|leg| leg.team.is_fork())
+        self.legs.iter().flatten().any(|leg| leg.team.is_fork() || leg.hop.is_some())
     }
 
     fn is_repartitioned(&self, span: Span) -> bool {
