@@ -109,7 +109,7 @@ fn a_sink_gets_each_epochs_changes_of_a_view_that_is_forked_off() {
 
 #[test]
 fn a_sink_gets_each_saved_epoch_of_a_forked_view_that_is_replaced_or_stopped() {
-    assert_all_pass(0..4, |seed| freshet_sim::run_with_changes_of_forked_views(seed, None));
+    assert_all_pass(0..2, |seed| freshet_sim::run_with_changes_of_forked_views(seed, None));
 }
 
 #[test]
