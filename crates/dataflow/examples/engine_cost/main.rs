@@ -3,6 +3,7 @@
 //! `cargo run --release -p freshet-dataflow --example engine_cost -- --help`
 
 mod events;
+mod trace;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -26,6 +27,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
 use crate::events::{Events, TableFile};
+use crate::trace::Trace;
 
 #[global_allocator]
 static ALLOCATOR: freshet_allocator::Allocator = freshet_allocator::Allocator;
@@ -48,6 +50,9 @@ struct Flags {
     /// Write a line for each operator to this file: its CPU time, rows and state, and a view that reads it.
     #[arg(long)]
     profile: Option<PathBuf>,
+    /// Write a line for each epoch, member and operator to this file, with the time that it took. It shows what is uneven.
+    #[arg(long)]
+    trace: Option<PathBuf>,
     /// Write a digest of each view's changes to this file. Two plans of one view must give the same.
     #[arg(long)]
     digests: Option<PathBuf>,
@@ -154,6 +159,7 @@ struct Bench {
     answers: Cost,
     saves: Cost,
     events: Events,
+    trace: Option<Trace>,
     /// Of all changes of each view, whatever their order within an epoch. Equal runs have equal digests.
     digests: BTreeMap<ViewId, u64>,
 }
@@ -203,7 +209,8 @@ impl Bench {
                 Events::Tidewater(flags.mix, Fleet { hot_share: flags.hot_share, ..Fleet::new(flags.seed, 2_000_000) })
             }
         };
-        Self { flags, catalog, engines, stages, answers, saves, events, digests }
+        let trace = flags.trace.as_deref().map(Trace::create);
+        Self { flags, catalog, engines, stages, answers, saves, events, trace, digests }
     }
 
     /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
@@ -271,6 +278,9 @@ impl Bench {
         let ((work, slices), before) = (self.seal(epoch, edit), seconds(self));
         self.run(&work, &slices);
         self.finish(work.epoch);
+        if let Some(trace) = &mut self.trace {
+            trace.record(work.epoch, &mut self.engines);
+        }
         seconds(self) - before
     }
 
