@@ -38,7 +38,7 @@ pub use expr::*;
 pub use frontier::{Clock, Frontier};
 pub use graph::*;
 pub use op::*;
-pub use placement::Placement;
+pub use placement::{Lanes, Placement, Width};
 pub use plans::*;
 pub use policy::*;
 pub use pools::*;

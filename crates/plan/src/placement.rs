@@ -1,8 +1,10 @@
 //! Over how many vnodes an operator or a view spreads its keys.
 //!
 //! Every worker that owns some of a relation's vnodes is called for it in each epoch, and that call costs as much as some tens
-//! of rows. So a small relation belongs on few vnodes, however many workers there are. `freshet_rows::Partitioner` finds the
-//! vnode of a key.
+//! of rows. So a small relation belongs on few vnodes. `freshet_rows::Partitioner` finds the vnode of a key.
+//!
+//! But all workers wait for the busiest one, and a large pool is there for a high rate. So what is built in such a pool is spread
+//! further, by its [`Width`].
 
 use freshet_protocol::VNODES;
 use freshet_protocol::results::Source;
@@ -15,8 +17,52 @@ const SHARED_VNODES: usize = 512;
 /// The same for the joins of a plan, and the least that any of them uses. One join can be much of the work.
 const SHARED_JOIN_VNODES: usize = 2 * VNODES;
 const JOIN_VNODES_MIN: usize = 256;
+const JOIN_WIDTH_MAX: u16 = 4;
 /// An aggregate with countless keys uses this many times as many vnodes as one with few.
 const AGGREGATE_SPREAD_MAX: u16 = 16;
+/// A pool's width doubles from twice this many workers on, up to [`WIDTH_MAX`].
+const WORKERS_PER_WIDTH: usize = 16;
+const WIDTH_MAX: usize = 32;
+
+/// How many times as many vnodes as in a small pool new state should use. It is a power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Width(u16);
+
+impl Width {
+    pub const SMALL: Self = Self(1);
+
+    pub fn of_pool(workers: usize) -> Self {
+        Self(1 << (workers / WORKERS_PER_WIDTH).clamp(1, WIDTH_MAX).ilog2())
+    }
+}
+
+/// How many *lanes* an operator has: the vnodes over which it deals rows that no key places.
+#[derive(Clone, Copy)]
+pub struct Lanes {
+    /// In a small pool, and in format 2. Checkpoints depend on it.
+    usual: u16,
+    max: u16,
+}
+
+impl Lanes {
+    /// Each lane passes its own first rows on to the one top-N.
+    pub const SHORTLIST: Self = Self { usual: 16, max: 64 };
+    /// Each change of the other side, such as a tick of a clock, has to probe all lanes.
+    pub const KEYLESS_JOIN: Self = Self { usual: 256, max: 1024 };
+    /// Those of a kernel's facts that may be retracted. A worker's share of the lanes is its share of the kernel's work.
+    pub const FACTS: Self = Self { usual: 256, max: VNODES as u16 };
+
+    /// `None` if a node without a placement has as many.
+    pub fn place(self, width: Width, seed: u32) -> Option<Placement> {
+        (width != Width::SMALL).then(|| Placement { seed, vnodes_min: 1, vnodes_max: self.max.min(self.usual * width.0) })
+    }
+
+    /// A power of two.
+    #[inline]
+    pub fn of(self, placement: Placement) -> usize {
+        if usize::from(placement.vnodes_min) == VNODES { self.usual } else { placement.vnodes_max }.into()
+    }
+}
 
 /// It is chosen when the state is first built, and can never change after that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,14 +98,15 @@ impl Placement {
 
     /// As [`Placement::one_of`], for an aggregate. Each of its vnodes costs memory, cache misses and a part of every checkpoint,
     /// and each worker that has some of a ranking passes on its own first rows.
-    pub fn of_aggregate(aggregates: usize, seed: u32) -> Self {
-        let this = Self::one_of(aggregates, seed);
-        Self { vnodes_max: this.vnodes_min.saturating_mul(AGGREGATE_SPREAD_MAX).min(this.vnodes_max), ..this }
+    pub fn of_aggregate(aggregates: usize, width: Width, seed: u32) -> Self {
+        let vnodes_min = Self::one_of(aggregates, seed).vnodes_min.max(width.0);
+        Self { seed, vnodes_min, vnodes_max: vnodes_min.saturating_mul(AGGREGATE_SPREAD_MAX).min(VNODES as u16) }
     }
 
     /// For one of so many joins in a plan. On fewer vnodes, more of a step's rows are stored with one write.
-    pub fn of_join(joins: usize, seed: u32) -> Self {
-        let vnodes_min = (SHARED_JOIN_VNODES / joins).next_power_of_two().clamp(JOIN_VNODES_MIN, VNODES);
+    pub fn of_join(joins: usize, width: Width, seed: u32) -> Self {
+        let least = JOIN_VNODES_MIN * usize::from(width.0.min(JOIN_WIDTH_MAX));
+        let vnodes_min = (SHARED_JOIN_VNODES / joins).next_power_of_two().clamp(least, VNODES);
         Self { vnodes_min: vnodes_min as u16, ..Self::on_all_vnodes(seed) }
     }
 }

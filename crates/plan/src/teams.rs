@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_protocol::{Generation, TableId, TeamId, Timestamp};
+use freshet_protocol::{Generation, Name, TableId, TeamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Op, Task, TeamPlan};
+use crate::{Catalog, Op, Task, TeamPlan, Width};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Teams {
@@ -17,6 +17,8 @@ pub struct Teams {
     pub adopted: Generation,
     /// A split or a merge has been taken back, and none begins before this time.
     pub resting_until: Timestamp,
+    /// How many workers each pool had when this version was planned.
+    pub pool_workers: BTreeMap<Name, usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +42,11 @@ pub enum TeamPhase {
 }
 
 impl Teams {
+    /// How far this version's new nodes in a pool are spread.
+    pub fn width(&self, pool: &str) -> Width {
+        Width::of_pool(self.pool_workers.get(pool).copied().unwrap_or_default())
+    }
+
     pub fn of_pool(&self, pool: &str) -> impl Iterator<Item = (&TeamId, &Team)> {
         self.by_id.iter().filter(move |(id, _)| id.pool() == pool)
     }

@@ -61,7 +61,8 @@ pub fn update_teams(
             // A fork and its parent leave out each other's views as if they were stopped, which narrows their joins.
             left_out.extend(before.views.keys().filter(|view| !after.views.contains_key(view)));
         }
-        let mut change = update_team(&before, &mut after, is_building(&ancestor), &left_out, kept, may_replan);
+        let width = new.pools.teams.width(team.pool());
+        let mut change = update_team(&before, &mut after, is_building(&ancestor), &left_out, kept, may_replan, width);
         (plans.next_node, new.replan) = (after.graph.next, after.definitions.replan);
         if after.graph.nodes.is_empty() && !team.is_default() {
             // It has nothing left to build.

@@ -14,11 +14,11 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{
-    Build, Catalog, Coverage, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, View,
+    Build, Catalog, Coverage, Fingerprint, Graph, NodeId, Op, Plan, Relation, Seed, Task, TeamCatalog, View, Width,
 };
 use freshet_protocol::gateway::BuildChange;
 use freshet_protocol::kept::Resumed;
-use freshet_protocol::{TableId, ViewId};
+use freshet_protocol::{DEFAULT_POOL, TableId, ViewId};
 
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
 use crate::demand::{KERNEL_READERS_MIN, shapes};
@@ -26,7 +26,7 @@ use crate::draft::{Draft, draft};
 use crate::kernel::coverage::{self, Store};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
-use crate::placements::{place_aggregates, place_joins};
+use crate::placements::place;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::resume::{Group, Resumable, Site, groups};
 use crate::scaffolding::{erect, narrowest, start, without_gates};
@@ -46,7 +46,8 @@ pub fn update_resuming(
     stopped: &[ViewId],
     kept: &[Resumable],
 ) -> BuildChange {
-    update_team(old, new, old_build_running, stopped, kept, true)
+    let width = new.pools.teams.width(DEFAULT_POOL);
+    update_team(old, new, old_build_running, stopped, kept, true, width)
 }
 
 /// As [`update_resuming`]. `may_replan` tells whether the other teams allow a replan to begin.
@@ -57,6 +58,7 @@ pub(crate) fn update_team(
     stopped: &[ViewId],
     kept: &[Resumable],
     may_replan: bool,
+    width: Width,
 ) -> BuildChange {
     let unshared = without_narrowed(old, old_build_running, &old.with_readers(stopped));
     let old = unshared.as_ref().unwrap_or(old);
@@ -140,8 +142,7 @@ pub(crate) fn update_team(
         prune(scaffolding, |id, task| is_live(task) || circuit.contains_key(&id));
     }
     coverage::keep_what_is_read(&mut circuit, build.as_mut().map(|(_, scaffolding, _)| scaffolding), new);
-    place_aggregates(&circuit, old.graph.next, &mut change.placed_as);
-    place_joins(&circuit, old.graph.next, &mut change.placed_as);
+    place(&circuit, old.graph.next, width, &mut change.placed_as);
     let build = build.map(|(version, scaffolding, seeds)| Build { version, graph: change.graph(&scaffolding), seeds });
     (new.graph, new.build) = (change.graph(&circuit), build);
     if narrows {

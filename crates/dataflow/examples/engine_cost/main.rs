@@ -61,6 +61,9 @@ struct Flags {
     explain: Vec<String>,
     #[arg(long, default_value_t = 4)]
     members: usize,
+    /// The size of the pool that the views are planned for, if the members are only one of its teams.
+    #[arg(long)]
+    pool_workers: Option<usize>,
     #[arg(long, default_value_t = 50)]
     epochs: u64,
     /// Epochs of events that come before those, and are not timed.
@@ -173,6 +176,7 @@ impl Bench {
             (None, None) => flags.mix.script(),
         };
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&script).unwrap()).unwrap();
+        catalog.pools.teams.pool_workers.insert(DEFAULT_POOL.into(), flags.pool_workers.unwrap_or(flags.members));
         freshet_sharing::update(&TeamCatalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.clone().into_cluster().encode()));
         // Equal shares in no pattern, as in a cluster.

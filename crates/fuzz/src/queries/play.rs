@@ -162,6 +162,9 @@ impl Player<'_> {
         let seed = self.scenario.seed;
         Ok(self.local.alter(|catalog| {
             catalog.strategy = strategy(seed, catalog.version.0);
+            // Nodes that were placed for pools of different sizes meet in one graph.
+            let workers = [1, 1, 40, 300][(seed / 3 + catalog.version.0) as usize % 4];
+            catalog.pools.teams.pool_workers.insert(freshet_protocol::DEFAULT_POOL.into(), workers);
             define(catalog, &script)
         })?)
     }

@@ -77,6 +77,10 @@ pub(super) fn plan(
         old.stopped_in(team).into_keys().chain(narrowings).collect()
     };
     let is_building = |team: &TeamId| sealed.building.contains_key(team);
+    new.pools.teams.pool_workers.clear();
+    for worker in status.workers.iter().filter(|worker| worker.state != WorkerState::Down) {
+        *new.pools.teams.pool_workers.entry(worker.pool.clone()).or_default() += 1;
+    }
     freshet_sharing::update_teams(old, new, is_building, stopped, kept)
         .map_err(|reason| refusal(new, reason, ask_for_loan))
 }

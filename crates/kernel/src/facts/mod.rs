@@ -10,7 +10,7 @@ mod uncovered;
 
 use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
-use freshet_plan::{Type, Value};
+use freshet_plan::{Lanes, Type, Value};
 use freshet_protocol::{Epoch, VNODES, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, array_of, key_hash, varint, vnode_of};
 use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Blocks, Rows, StoredRow, decode};
@@ -27,8 +27,6 @@ use crate::store::Store;
 
 /// About what a fact's entries in the indexes take.
 const INDEXED_FACT_BYTES: usize = 16;
-/// How many homes there are for facts that may be retracted. State depends on it.
-const HOMES: u64 = 256;
 /// Appended facts that no key places are dealt to the workers in runs of so many.
 const DEALT_ROWS: usize = 1024;
 
@@ -110,9 +108,10 @@ impl Facts {
         let columns: Vec<ArrayRef> = identity.iter().map(|column| batch.columns[*column].clone()).collect();
         let (identities, mut record) = (Codec::rows(&types).encode(&columns, batch.len()), Vec::new());
         let first = u64::from(outbox.own_vnode(&[]).0);
+        let stride = (VNODES / Lanes::FACTS.of(outbox.placement())) as u64;
         for ((identity, bytes), &count) in identities.iter().zip(rows.iter()).zip(&batch.counts) {
             let hash = key_hash(identity);
-            let shard = Vnode(((first + (hash >> 32) * (VNODES as u64 / HOMES)) % VNODES as u64) as u16);
+            let shard = Vnode(((first + (hash >> 32) * stride) % VNODES as u64) as u16);
             record.clear();
             FactChange { shard, hash: hash as u32, row: StoredRow { bytes, count } }.write(&mut record);
             outbox.send(shard, &[&record]);

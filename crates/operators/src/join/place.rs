@@ -1,7 +1,7 @@
 //! A join is linear in each side that it does not count matches of. So that side's rows can be dealt out at will, as
 //! long as each share meets all of the other side, and the shares' outputs add up to the answer.
 
-use freshet_plan::Placement;
+use freshet_plan::{Lanes, Placement};
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Partitioner, key_hash};
 use freshet_state::{Index, Tables};
@@ -11,9 +11,6 @@ use super::shape::Shape;
 use super::side::Side;
 use super::{LEFT, RIGHT};
 
-/// Over how many vnodes the rows of a join without keys are dealt. Each tick of a clock has to probe them all. The rows
-/// of hot keys are dealt over all vnodes, since of fewer some workers of a large cluster would have twice their share.
-const KEYLESS_LANES: usize = 256;
 /// So many appended rows go to one lane together, to find the same part of its state in cache.
 const RUN_ROWS: usize = 64;
 /// There are too few keys of this length to need more than the least number of vnodes. Checkpoints depend on it.
@@ -73,6 +70,8 @@ impl Place {
 pub struct Dealer {
     /// For keys of up to [`SHORT_KEY_BYTES`], and for longer ones.
     homes: [Partitioner; 2],
+    /// Those of a join without keys. The rows of hot keys are dealt over all vnodes.
+    keyless_lanes: usize,
     append_only: bool,
     dealt: usize,
     lane: u64,
@@ -85,6 +84,7 @@ impl Dealer {
         Self {
             homes: [Placement { vnodes_max: placement.vnodes_min, ..placement }, placement]
                 .map(|it| Partitioner::new(it, side.layout.key().fields())),
+            keyless_lanes: Lanes::KEYLESS_JOIN.of(placement),
             append_only: side.append_only,
             dealt: 0,
             lane: 0,
@@ -106,6 +106,6 @@ impl Dealer {
             self.lane = if self.dealt == 0 { hash() } else { self.lane.wrapping_add(1) };
         }
         self.dealt += 1;
-        Vnode((self.lane as usize % if key.is_empty() { KEYLESS_LANES } else { VNODES }) as u16)
+        Vnode((self.lane as usize % if key.is_empty() { self.keyless_lanes } else { VNODES }) as u16)
     }
 }

@@ -11,7 +11,7 @@ mod shrink;
 
 use std::ops::Range;
 
-use freshet_plan::{Counting, Expr, TopN};
+use freshet_plan::{Counting, Expr, Lanes, TopN};
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Batch, Changes, key_hash};
 use freshet_state::{Index, Key, Map, Tables, Update, compare};
@@ -23,8 +23,6 @@ use crate::heap::{Head, Heaps};
 use crate::layout::Layout;
 use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Watermarks, counts};
 
-/// Into how many parts a shortlist cuts a partition. More would spread it more evenly, and pass more rows on.
-const LANES: usize = 16;
 /// Beyond this many rows an index is better than a heap, whose head is written whole at every change.
 const HEAP_ROWS_MAX: i64 = 256;
 /// Fewer rows are not worth a page.
@@ -72,7 +70,7 @@ impl Top {
     }
 
     fn vnode(&self, outbox: &Outbox, key: &[u8], row: &[u8]) -> Vnode {
-        let lane = if self.in_lanes { key_hash(row) as usize % LANES } else { 0 };
+        let lane = if self.in_lanes { key_hash(row) as usize & (Lanes::SHORTLIST.of(outbox.placement()) - 1) } else { 0 };
         Vnode(((outbox.own_vnode(key).index() + lane) % VNODES) as u16)
     }
 

@@ -44,6 +44,30 @@ fn views_made_one_by_one_share_as_much_as_those_made_together() {
 }
 
 #[test]
+fn a_large_pool_spreads_new_nodes_further_and_leaves_older_ones_where_they_are() {
+    let next = |old: &Catalog, workers, sql: &str| {
+        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        new.pools.teams.pool_workers.insert(freshet_protocol::DEFAULT_POOL.into(), workers);
+        freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
+        update_teams(old, &mut new, |_| false, |_| Vec::new(), &[]).unwrap();
+        new
+    };
+    let view = |n| format!("CREATE MATERIALIZED VIEW a{n} AS SELECT price + {n}, count(*) FROM sales GROUP BY 1;");
+    let small = next(&Catalog::default(), 31, &(TABLES.to_owned() + &(1..=128).map(view).collect::<String>()));
+    let large = next(&small, 300, &(view(129) + &create(0) + &create(1) + &create(2) + &create(3)));
+    let [small, large] = [small, large].map(|catalog| catalog.into_team(&Default::default()).graph);
+    for (id, node) in &large.nodes {
+        let placement = large.placed_as(*id);
+        match node.task {
+            Task::Totals(_) => assert_eq!(placement.vnodes_min, if small.nodes.contains_key(id) { 4 } else { 16 }),
+            Task::Facts(_) => assert_eq!(freshet_plan::Lanes::FACTS.of(placement), 4096),
+            _ => {}
+        }
+    }
+    assert!(large.nodes.values().any(|node| matches!(node.task, Task::Facts(_))));
+}
+
+#[test]
 fn a_view_alone_filters_before_it_joins() {
     let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &create(0)));
     assert_eq!(explain(&cluster, "v0"), include_str!("alone.plan"));

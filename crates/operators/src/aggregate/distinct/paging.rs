@@ -137,7 +137,7 @@ mod tests {
         for ty in [Type::Int8, Type::Text] {
             let paging = |placement| Paging::new(&Codec::keys(&[ty; 5]), placement);
             assert!(paging(Placement::on_all_vnodes(7)) == Paging::None);
-            assert!(paging(Placement::of_aggregate(16, 7)) != Paging::None);
+            assert!(paging(Placement::of_aggregate(16, freshet_plan::Width::of_pool(1000), 7)) != Paging::None);
         }
     }
 }
