@@ -4,6 +4,9 @@
 //! a tree would be most of the cost of a minimum. So only the *head* is kept netted and in order. All other changes are
 //! appended as they come, in *pages*, which are filed under their least value and not read until the head runs out.
 //!
+//! Netting the pages stalls an epoch for as long as they are large. So a large heap gives each change a page of its own,
+//! which the index nets at once.
+//!
 //! Every value in the head is less than every value in a page. What is stored depends on the order of the changes, but
 //! the wanted values do not.
 
@@ -22,6 +25,8 @@ pub const SPARE_VALUES: usize = 8;
 
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
+/// Once the next check would be of more than this, changes are filed singly. Netting so much takes about 50 ms.
+const CHECKED_BYTES_MAX: usize = if cfg!(test) { 64 << 10 } else { 2 << 20 };
 
 /// Netting the pages writes them to the journal twice more, so it has to make them this many times smaller.
 const COMPACTION_GAIN_MIN: usize = 3;
@@ -33,6 +38,13 @@ pub const NETTED_VALUES_MIN: usize = 64;
 const SAMPLE_BYTES: usize = 2048;
 
 pub type Entry<'a> = (&'a [u8], i64);
+
+/// Whether changes share their pages.
+#[derive(Clone, Copy, PartialEq)]
+enum Filing {
+    Together,
+    Singly,
+}
 
 /// The part of a heap that its owner stores. No bytes are an empty heap.
 #[derive(Clone, Copy, Default)]
@@ -115,16 +127,20 @@ impl<'b> Update<'_, '_, 'b> {
             write_head(&heaps.page, pages, out);
         } else {
             let mut head = heaps.page.clone();
-            if spilled.len() >= NETTED_VALUES_MIN {
+            let mut check_at = pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
+            // Pages that came whole have to be netted in any case.
+            let filing = if check_at > CHECKED_BYTES_MAX && !has_grown { Filing::Singly } else { Filing::Together };
+            if filing == Filing::Singly {
+                net(&mut spilled);
+            } else if spilled.len() >= NETTED_VALUES_MIN {
                 spilled = net_unordered(spilled.iter().copied(), spilled.len());
             }
-            heaps.spill(key, &spilled);
-            let mut check_at = pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
-            if heaps.pages.rows(key).size() > check_at {
+            heaps.spill(key, &spilled, filing);
+            if filing == Filing::Together && heaps.pages.rows(key).size() > check_at {
                 check_at = heaps.compact(key);
             }
             if least.len() < wanted {
-                heaps.refill(key, kept - least.len(), &mut head);
+                heaps.refill(key, kept - least.len(), &mut head, filing);
             }
             let first = heaps.pages.rows(key).iter().next();
             write_head(&head, first.map(|(page, _)| (Page::read(page).least, check_at)), out);
@@ -145,8 +161,16 @@ impl<'a> Heaps<'a> {
         update
     }
 
-    fn spill(&mut self, key: Key, entries: &[Entry]) {
-        page::write_all(entries, &mut self.page, |page| _ = self.pages.add(key, page, 1));
+    fn spill(&mut self, key: Key, entries: &[Entry], filing: Filing) {
+        match filing {
+            Filing::Together => page::write_all(entries, &mut self.page, |page| _ = self.pages.add(key, page, 1)),
+            Filing::Singly => {
+                for (value, count) in entries {
+                    page::write_single(value, &mut self.page);
+                    self.pages.append(key, &self.page, *count);
+                }
+            }
+        }
     }
 
     /// Removes the first so many pages, and returns their changes.
@@ -160,7 +184,7 @@ impl<'a> Heaps<'a> {
     }
 
     /// Moves values from the pages to the head until it has gained so many, or there are no more.
-    fn refill(&mut self, key: Key, mut missing: usize, head: &mut Vec<u8>) {
+    fn refill(&mut self, key: Key, mut missing: usize, head: &mut Vec<u8>, filing: Filing) {
         let mut pages = SPARE_VALUES;
         while missing > 0 && !self.pages.rows(key).is_empty() {
             let taken = self.take_pages(key, pages);
@@ -171,7 +195,7 @@ impl<'a> Heaps<'a> {
             let gained =
                 next.map_or(entries.len(), |next| entries.partition_point(|entry| entry.0 < next)).min(missing);
             write_entries(&entries[..gained], head);
-            self.spill(key, &entries[gained..]);
+            self.spill(key, &entries[gained..], filing);
             (missing, pages) = (missing - gained, 2 * pages);
         }
     }
@@ -192,7 +216,7 @@ impl<'a> Heaps<'a> {
         if is_wasteful {
             let distinct = sample.len() * one_in as usize;
             let taken = self.take_pages(key, usize::MAX);
-            self.spill(key, &net_unordered(taken.iter(), distinct));
+            self.spill(key, &net_unordered(taken.iter(), distinct), Filing::Together);
         }
         // Heaps grow at one pace. A varying margin keeps them from all being netted in the same epoch.
         let size = self.pages.rows(key).size();
@@ -273,6 +297,31 @@ mod tests {
                 let coming = (0..if epoch < 200 { 100 } else { 0 }).map(|_| ((random() % distinct).to_be_bytes(), 1));
                 leaving.chain(coming.collect::<Vec<_>>()).collect()
             });
+        }
+    }
+
+    #[test]
+    fn a_large_heap_is_never_rewritten_and_frees_what_cancels() {
+        const BATCH: u32 = 1000;
+        let (mut state, mut head, key) = (State::default(), Vec::new(), Key::new(Vnode(0), b"key"));
+        let batch = |number: u32| (number * BATCH..(number + 1) * BATCH).map(|n| n.wrapping_mul(0x9e37_79b9).to_be_bytes());
+        // Batches come for 100 epochs, and each stays for 30.
+        for epoch in 0..130u32 {
+            let coming = (epoch < 100).then_some((epoch, 1));
+            let changes = coming.into_iter().chain(epoch.checked_sub(30).zip(Some(-1)));
+            let changes = Vec::from_iter(changes.flat_map(|(number, count)| batch(number).map(move |it| (it, count))));
+            let step = Epoch(u64::from(epoch) + 1);
+            let (mut heaps, old) = (Heaps::new(state.tables(NodeId(0), step).index(0)), std::mem::take(&mut head));
+            let mut update = heaps.open(key, Head::read(&old));
+            update.change(changes.iter().map(|(value, count)| (&value[..], *count)));
+            update.close(1, &mut head);
+
+            let least = (epoch.saturating_sub(29)..=epoch.min(99)).flat_map(batch).min();
+            assert_eq!(Head::read(&head).values().next(), least.as_ref().map(|value| (&value[..], 1)));
+            let mut written = 0;
+            heaps.pages.changes_after(Epoch(epoch.into()), |_, _, page, _| written += page.len());
+            assert!(epoch < 60 || written < 25 * BATCH as usize, "{written} bytes in epoch {epoch}");
+            assert!(least.is_some() || heaps.pages.rows(key).is_empty());
         }
     }
 

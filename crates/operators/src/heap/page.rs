@@ -3,7 +3,7 @@
 //! A page is that value, a body, the value's length in four bytes, and a byte for the body's form:
 //! - 0: *listed*, as [`Changes`].
 //! - Otherwise *packed*: each value is the least one but for its last so many bytes, and the body has only those. The
-//!   form's sign is the count of each. Only a minimum or maximum from a store of format 2 has such pages.
+//!   form's sign is the count of each. Only a minimum or maximum from a store of format 2 has several values in such a page.
 
 use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::compare;
@@ -91,6 +91,15 @@ pub fn write_all(mut entries: &[Entry], page: &mut Vec<u8>, mut take: impl FnMut
         page.push(0);
         take(page);
     }
+}
+
+/// Makes `page` that of one copy of one value.
+pub fn write_single(value: &[u8], page: &mut Vec<u8>) {
+    page.clear();
+    page.extend_from_slice(value);
+    page.push(*value.last().expect("an empty value would be a prefix of the others"));
+    page.extend_from_slice(&(value.len() as u32).to_le_bytes());
+    page.push(1);
 }
 
 /// As [`Changes`].
