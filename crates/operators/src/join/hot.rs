@@ -1,7 +1,8 @@
 //! Spreads the rows of a key that would pin one worker, at no cost in shuffles.
 //!
 //! Senders run ahead of receivers, so they can't all change their ways in one epoch. They need not:
-//! 1. The key's home sees that it is hot on one side and small on the other, and tells all workers.
+//! 1. The key's home sees that it is hot on one side and small on the other, and tells all workers. A side is hot if it gets
+//!    many changes, or if it has many rows that the other side's changes meet again and again.
 //! 2. Each, from when it hears that, *mirrors* the small side: a change goes home as ever, and also to every worker's
 //!    replica. [`BEGUN_EPOCHS_MAX`] epochs later all do, and what the replicas lack no longer changes.
 //! 3. The home sends that difference to the replicas, and with it the word that they are ready.
@@ -18,6 +19,7 @@ use freshet_state::{Key, Tables};
 use hashbrown::HashMap;
 
 use super::kept::Kept;
+use super::matcher::Visits;
 use super::place::Place;
 use super::shape::Shape;
 use super::tag::{Inbox, Tag};
@@ -35,6 +37,8 @@ const WINDOW_SAMPLES: usize = 1024;
 const WINDOW_EPOCHS: u64 = 16;
 /// A key with this many samples in a window, an eighth of this worker's share, is hot.
 const HOT_SAMPLES: u32 = 128;
+/// So is one whose stored rows were the costliest to meet in this many epochs of a window.
+const HOT_EPOCHS: u32 = 4;
 
 /// Where a change goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +94,8 @@ pub struct HotKeys {
     /// For the sending half to broadcast, each with its key and its hot side.
     notices: Vec<(Notice, Box<[u8]>, usize)>,
     window: Window,
+    /// Its samples are the epochs' costliest keys.
+    costliest: Window,
 }
 
 #[derive(Default)]
@@ -176,18 +182,35 @@ impl HotKeys {
 
     /// Looks for hot keys among the changes that came home.
     pub fn sample(&mut self, shape: &Shape, context: &Context, inbox: &Inbox) {
-        for side in [LEFT, RIGHT].into_iter().filter(|side| self.watched[*side]) {
+        let watched = self.watched;
+        for side in [LEFT, RIGHT].into_iter().filter(|side| watched[*side]) {
             for change in inbox.get(Tag::Change(Place::Home), side).iter().step_by(SAMPLE_STRIDE) {
-                let key = change.key.bytes();
-                if self.window.count(context.epoch, key, side) == HOT_SAMPLES
-                    && self.keys.len() < HOT_KEYS_MAX
-                    && !self.keys.contains_key(key)
-                    && !self.notices.iter().any(|(_, noticed, _)| **noticed == *key)
-                    && is_small(&Place::Home.rows(shape, 1 - side, context.tables), change.key)
-                {
-                    self.notices.push((Notice::Hot(change.key.vnode()), key.into(), side));
+                if self.window.count(context.epoch, change.key.bytes(), side) == HOT_SAMPLES {
+                    self.propose(shape, context, change.key, side);
                 }
             }
+        }
+    }
+
+    /// Looks for hot keys in what each side's changes have met at home in this epoch. A key with few new rows can have many old ones.
+    pub fn review(&mut self, shape: &Shape, context: &Context, visits: &[Visits; 2]) {
+        for side in [LEFT, RIGHT] {
+            if let Some(key) = visits[1 - side].costliest_key().filter(|_| self.watched[side])
+                && self.costliest.count(context.epoch, key.bytes(), side) == HOT_EPOCHS
+            {
+                self.propose(shape, context, key, side);
+            }
+        }
+    }
+
+    /// Announces that a key is hot on one side, unless that is known or the key can't be spread.
+    fn propose(&mut self, shape: &Shape, context: &Context, key: Key, side: usize) {
+        if self.keys.len() < HOT_KEYS_MAX
+            && !self.keys.contains_key(key.bytes())
+            && !self.notices.iter().any(|(_, noticed, _)| **noticed == *key.bytes())
+            && is_small(&Place::Home.rows(shape, 1 - side, context.tables), key)
+        {
+            self.notices.push((Notice::Hot(key.vnode()), key.bytes().into(), side));
         }
     }
 

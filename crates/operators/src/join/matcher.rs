@@ -2,7 +2,7 @@
 
 use arrow::array::{ArrayRef, new_null_array};
 use foldhash::fast::FixedState;
-use freshet_protocol::Vnode;
+use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, Batch, data_type, key_hash};
 use freshet_state::{Index, Key, Rows};
 use hashbrown::HashMap;
@@ -17,12 +17,27 @@ use crate::{Emit, OverBudget, Pairing, counts};
 const FEW_ROWS: usize = 32;
 /// An edit is two changes, and each reads all rows of its key.
 const VISITS_PER_EDIT: u32 = 2;
+/// Meeting so many rows costs more than probing every vnode for them would.
+const MANY_ROWS: usize = VNODES;
+const COSTLY_ONE_IN: usize = 16;
 
 /// What is known about one side's changes in one epoch.
 #[derive(Default)]
 pub struct Visits {
     /// How many have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
     by_key: HashMap<(u64, Vnode), u32, FixedState>,
+    /// How many stored rows they have met.
+    rows: usize,
+    /// The most that one of them has met, if those were [`MANY_ROWS`], and where.
+    most: Option<(usize, Vnode, Box<[u8]>)>,
+}
+
+impl Visits {
+    /// The key under which one change has met many rows, and a good part of all that were met.
+    pub fn costliest_key(&self) -> Option<Key<'_>> {
+        let (_, vnode, key) = self.most.as_ref().filter(|(most, ..)| most * COSTLY_ONE_IN >= self.rows)?;
+        Some(Key::new(*vnode, key))
+    }
 }
 
 /// A change, and a row that the other side has under its key.
@@ -187,6 +202,10 @@ impl<'a, 'b> Matcher<'a, 'b> {
                 self.fuel_rows = fuel_rows(self.out);
             }
             found += 1;
+        }
+        self.visits.rows += found;
+        if found >= MANY_ROWS && self.visits.most.as_ref().is_none_or(|(most, ..)| found > *most) {
+            self.visits.most = Some((found, key.vnode(), key.bytes().into()));
         }
         Ok(())
     }

@@ -181,6 +181,7 @@ impl Operator for Join {
             meeting.expire(context.watermarks);
         }
         if !out.has_backlog() {
+            self.hot.review(&self.shape, context, &self.visits[Place::Home as usize]);
             self.visits = Default::default();
             self.hot.complete_replicas(&self.shape, context);
         }

@@ -237,3 +237,22 @@ fn a_hot_key_is_spread_while_its_partners_change() {
         assert!(received.iter().all(|records| records * 4 < 3 * received.iter().sum::<usize>()), "{received:?}");
     }
 }
+
+#[test]
+fn a_key_with_few_new_rows_is_spread_once_its_old_ones_are_met_in_every_epoch() {
+    let (join, inputs) = (Join { kind: JoinKind::Inner, keys: keys(false), condition: None }, [input(true), input(false)]);
+    let row = |n: usize| [0, 0, n as i64].map(Value::Int).to_vec();
+    // Each 16 epochs bring too few rows for the key to be hot by its changes. Its partner is edited only in the last 30.
+    let history = History::new(2, 75, |epoch, side, contents| match (side, epoch) {
+        (0, _) => (0..100).map(|n| (row(100 * epoch + n), 1)).collect(),
+        (_, 0 | 45..) => contents.copies().map(|old| (old.clone(), -1)).chain([(row(epoch), 1)]).collect(),
+        _ => Vec::new(),
+    });
+    let mut cluster = cluster(&join, &inputs, 3, 0);
+    let busy_workers = |cluster: &Cluster| cluster.received.iter().filter(|records| **records > 100).count();
+    cluster.run(&history.steps[..45], |_, _| {});
+    assert_eq!(busy_workers(&cluster), 1);
+    cluster.run(&history.steps[45..], |_, _| {});
+    assert_eq!(busy_workers(&cluster), 3, "{:?}", cluster.received);
+    assert!(cluster.output == recompute(&join, &inputs, &history.contents[74]));
+}
