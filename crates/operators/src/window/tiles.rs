@@ -3,7 +3,6 @@
 //! A partition's rows are kept in order, with a bookmark at the first row of each tile. A change moves a bookmark by at most
 //! one row. So only the changed rows, and those that a bookmark passes, are looked at.
 
-use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use freshet_limits::{interruption_point, note_stored_rows};
 use freshet_plan::Expr;
 use freshet_protocol::Vnode;
 use freshet_rows::{Batch, varint, vnode_of};
-use freshet_state::{Index, Key, Rows, Tables};
+use freshet_state::{Index, Key, Rows, Tables, compare};
 
 use crate::aggregate::seek;
 use crate::change::{self, Change, Pending};
@@ -64,15 +63,18 @@ impl Tiles {
         tile * (len / self.tiles) + tile.min(len % self.tiles)
     }
 
-    /// Adds to `copies`, by tile, so many times the copies that a row has in each.
-    fn spread(&self, bookmarks: &Bookmarks, (row, count): (&[u8], i64), sign: i64, copies: &mut BTreeMap<usize, i64>) {
-        let (mut tile, mut assigned) = (bookmarks.starts.partition_point(|start| start.row[..] < *row), 0);
+    /// Lists each tile that has copies of a row, with `sign` times their number.
+    fn spread(&self, bookmarks: &Bookmarks, (row, count): (&[u8], i64), sign: i64, copies: &mut Vec<(usize, i64)>) {
+        if count == 0 {
+            return;
+        }
+        let (mut tile, mut assigned) = (bookmarks.starts.partition_point(|start| compare(&start.row, row).is_lt()), 0);
         while let Some(next) = bookmarks.starts.get(tile).filter(|next| next.row == row) {
             let before_next = self.start(tile + 1, bookmarks.len) - next.before;
-            *copies.entry(tile).or_default() += sign * (before_next - assigned);
+            copies.push((tile, sign * (before_next - assigned)));
             (tile, assigned) = (tile + 1, before_next);
         }
-        *copies.entry(tile).or_default() += sign * (count - assigned);
+        copies.push((tile, sign * (count - assigned)));
     }
 
     /// The bookmarks after these changes, which `rows` already have.
@@ -106,15 +108,14 @@ impl Tiles {
         out: &mut dyn Emit,
     ) -> Result<Bookmarks, OverBudget> {
         let key = changes[0].key;
+        // Each row that may be affected, with its new count and its change.
+        let mut affected = Vec::with_capacity(changes.len());
         for change in changes {
-            counts::add_to(index, key, change.row, change.count);
+            affected.push((change.row, counts::add_to(index, key, change.row, change.count), change.count));
         }
         let rows = index.rows(key);
         let new = self.moved(old, rows, changes);
 
-        // Each row that may be affected, with its new count and its change.
-        let mut affected: BTreeMap<&[u8], (i64, i64)> =
-            changes.iter().map(|change| (change.row, (rows.count(change.row), change.count))).collect();
         let mut passed_upto: Option<&[u8]> = None;
         for at in 0..old.starts.len().max(new.starts.len()) {
             let (from, to) = match (old.starts.get(at), new.starts.get(at)) {
@@ -124,18 +125,26 @@ impl Tiles {
             let from = passed_upto.filter(|passed| *passed >= from).map_or(Included(from), Excluded);
             for (row, count) in rows.range(from, to) {
                 note_stored_rows(1);
-                affected.entry(row).or_insert((count, 0));
+                affected.push((row, count, 0));
                 passed_upto = Some(row);
             }
         }
-        let mut copies = BTreeMap::new();
-        for (row, (count, change)) in affected {
+        // They are two runs in order, which a stable sort merges. Of a row that is in both, the changed one stays.
+        affected.sort_by(|a, b| compare(a.0, b.0));
+        affected.dedup_by(|next, kept| compare(next.0, kept.0).is_eq());
+        let mut copies = Vec::new();
+        for (row, count, change) in affected {
             self.spread(old, (row, count - change), -1, &mut copies);
             self.spread(&new, (row, count), 1, &mut copies);
-            for (tile, count) in std::mem::take(&mut copies).into_iter().filter(|(_, count)| *count != 0) {
-                output.rows.push(key.bytes(), row, count);
-                output.tiles.push(tile as i32 + 1);
+            copies.sort_unstable();
+            for of_tile in copies.chunk_by(|a, b| a.0 == b.0) {
+                let count = of_tile.iter().map(|(_, count)| count).sum();
+                if count != 0 {
+                    output.rows.push(key.bytes(), row, count);
+                    output.tiles.push(of_tile[0].0 as i32 + 1);
+                }
             }
+            copies.clear();
             if output.rows.is_full() {
                 self.emit(output, out)?;
             }
