@@ -105,16 +105,26 @@ impl Default for Fuel {
 
 impl Fuel {
     pub const UNLIMITED: Fuel = Fuel { rows: u64::MAX, bytes: u64::MAX };
+    /// A step of this size takes a second or two, and a checkpoint or a move has to wait for its end.
+    const BYTES_MAX: u64 = 32 << 20;
 
     /// For each thread of a worker. A record takes about ten times its size until it has been sent, received, stored and
     /// journaled, so a step needs about a third of the budget and of the slack beyond that.
     pub fn of_thread(memory_budget: u64, threads: u16) -> Fuel {
         const SLACK_BYTES: u64 = 96 << 20;
-        /// A step of this size takes a second or two, and a checkpoint or a move has to wait for its end.
-        const BYTES_MAX: u64 = 32 << 20;
         const ROW_BYTES: u64 = 32;
-        let bytes = (memory_budget.saturating_add(SLACK_BYTES) / 32 / u64::from(threads.max(1))).min(BYTES_MAX);
+        let bytes = (memory_budget.saturating_add(SLACK_BYTES) / 32 / u64::from(threads.max(1))).min(Self::BYTES_MAX);
         Fuel { rows: bytes / ROW_BYTES, bytes }
+    }
+
+    /// For a kernel whose facts are all in memory. A fact that it replays burns three rows and some 200 bytes, but takes under a
+    /// microsecond and is not kept. So it gets more where the fuel is bounded by time, and not by a small memory.
+    #[must_use]
+    pub fn for_replays(self) -> Fuel {
+        if self.bytes < Self::BYTES_MAX {
+            return self;
+        }
+        Fuel { rows: self.rows.saturating_mul(4), bytes: self.bytes.saturating_mul(16) }
     }
 
     /// Work is charged after it is done, so a step always gets on, even with a row that is larger than all its fuel.
@@ -214,6 +224,16 @@ mod tests {
         assert_eq!(positions(&parts), [&[0, 1][..], &[2], &[3, 4], &[5]]);
         assert_eq!(positions(&work.parts(parts[1].step, Fuel::UNLIMITED)), [&[][..], &[3, 4, 5]]);
         assert_eq!(positions(&work.parts(parts[3].step, Fuel::UNLIMITED)), [&[0; 0]]);
+    }
+
+    #[test]
+    fn a_million_replayed_facts_fit_in_a_step_unless_memory_is_short() {
+        let fits = |memory| {
+            let mut fuel = Fuel::of_thread(memory, 1).for_replays();
+            fuel.burn(3_000_000, 400_000_000);
+            !fuel.is_empty()
+        };
+        assert_eq!([512 << 20, 1 << 30, u64::MAX].map(fits), [false, true, true]);
     }
 
     #[test]

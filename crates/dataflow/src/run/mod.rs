@@ -237,6 +237,9 @@ impl<'a> Run<'a> {
                 let context = Context { epoch, time, leaps, kept_versions, tables, watermarks };
                 let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
                 let mut out = Emitter { is_receiving: true, pairing, ..Emitter::new(self, vertex) };
+                if this.kind == Kind::Kernel && !tables.have_spilled() {
+                    out.fuel = out.fuel.for_replays();
+                }
                 let outcome = operator.receive(&context, records, &mut out);
                 if out.has_backlog() {
                     out.run.flight.pairings.insert(vertex, out.pairing);
