@@ -54,7 +54,11 @@ impl Lanes {
 
     /// `None` if a node without a placement has as many.
     pub fn place(self, width: Width, seed: u32) -> Option<Placement> {
-        (width != Width::SMALL).then(|| Placement { seed, vnodes_min: 1, vnodes_max: self.max.min(self.usual * width.0) })
+        (width != Width::SMALL).then(|| Placement {
+            seed,
+            vnodes_min: 1,
+            vnodes_max: self.max.min(self.usual * width.0),
+        })
     }
 
     /// A power of two.

@@ -304,7 +304,8 @@ mod tests {
     fn a_large_heap_is_never_rewritten_and_frees_what_cancels() {
         const BATCH: u32 = 1000;
         let (mut state, mut head, key) = (State::default(), Vec::new(), Key::new(Vnode(0), b"key"));
-        let batch = |number: u32| (number * BATCH..(number + 1) * BATCH).map(|n| n.wrapping_mul(0x9e37_79b9).to_be_bytes());
+        let batch =
+            |number: u32| (number * BATCH..(number + 1) * BATCH).map(|n| n.wrapping_mul(0x9e37_79b9).to_be_bytes());
         // Batches come for 100 epochs, and each stays for 30.
         for epoch in 0..130u32 {
             let coming = (epoch < 100).then_some((epoch, 1));
@@ -320,7 +321,8 @@ mod tests {
             assert_eq!(Head::read(&head).values().next(), least.as_ref().map(|value| (&value[..], 1)));
             let mut written = 0;
             heaps.pages.changes_after(Epoch(epoch.into()), |_, _, page, _| written += page.len());
-            assert!(epoch < 60 || written < 25 * BATCH as usize, "{written} bytes in epoch {epoch}");
+            // Only what was filed before the heap became large is ever read again.
+            assert!(epoch < 60 || written < 3 * CHECKED_BYTES_MAX, "{written} bytes in epoch {epoch}");
             assert!(least.is_some() || heaps.pages.rows(key).is_empty());
         }
     }

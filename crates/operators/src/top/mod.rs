@@ -70,7 +70,8 @@ impl Top {
     }
 
     fn vnode(&self, outbox: &Outbox, key: &[u8], row: &[u8]) -> Vnode {
-        let lane = if self.in_lanes { key_hash(row) as usize & (Lanes::SHORTLIST.of(outbox.placement()) - 1) } else { 0 };
+        let lane =
+            if self.in_lanes { key_hash(row) as usize & (Lanes::SHORTLIST.of(outbox.placement()) - 1) } else { 0 };
         Vnode(((outbox.own_vnode(key).index() + lane) % VNODES) as u16)
     }
 

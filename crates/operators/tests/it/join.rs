@@ -240,7 +240,8 @@ fn a_hot_key_is_spread_while_its_partners_change() {
 
 #[test]
 fn a_key_with_few_new_rows_is_spread_once_its_old_ones_are_met_in_every_epoch() {
-    let (join, inputs) = (Join { kind: JoinKind::Inner, keys: keys(false), condition: None }, [input(true), input(false)]);
+    let (join, inputs) =
+        (Join { kind: JoinKind::Inner, keys: keys(false), condition: None }, [input(true), input(false)]);
     let row = |n: usize| [0, 0, n as i64].map(Value::Int).to_vec();
     // Each 16 epochs bring too few rows for the key to be hot by its changes. Its partner is edited only in the last 30.
     let history = History::new(2, 75, |epoch, side, contents| match (side, epoch) {
