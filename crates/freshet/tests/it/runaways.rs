@@ -15,8 +15,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-/// It only keeps a failure from hanging.
-const WAIT_MAX: Duration = Duration::from_secs(120);
+/// It only keeps a failure from hanging. A fork has a low priority, so on a busy machine it gets a small part of a core.
+const WAIT_MAX: Duration = Duration::from_secs(480);
 
 /// Takes a long time if `n` is large, and no memory to speak of.
 const SLOW: &str = "length(translate(repeat('a', n), repeat('b', n), ''))";
@@ -129,6 +129,12 @@ impl Scene {
         self.ask(sql).await.unwrap_or_else(|code| panic!("{sql}: {code}"))
     }
 
+    /// For a query that follows much work. It waits for that first, since a gateway lets a query wait only for a minute.
+    async fn run_once_computed(&mut self, query: &str) -> Value {
+        self.until_computed().await;
+        self.run(query).await
+    }
+
     async fn send(&mut self, table: &str, csv: String, wait: Duration) -> Result<(), Error> {
         self.batches += 1;
         let batch = Batch::new(table, Format::Csv, csv);
@@ -155,6 +161,16 @@ impl Scene {
         timeout(WAIT_MAX, wait).await.unwrap_or_else(|_| panic!("it never happens that {what}"))
     }
 
+    /// Waits until every view of the default pool has caught up or is stopped.
+    async fn until_computed(&self) -> Status {
+        let have_settled = |status: &Status| {
+            let behind = || status.teams.iter().filter(|team| team.visible_epoch < self.epoch);
+            status.visible_epoch >= self.epoch
+                && forks(status).all(|fork| behind().all(|team| fork["team"] != team.name))
+        };
+        self.until("the views catch up", have_settled).await
+    }
+
     /// Shows that the unrelated view is still kept up and that nothing is stopped, and gives the views that are in forks.
     async fn forked(&mut self) -> Vec<String> {
         self.beat().await;
@@ -178,11 +194,7 @@ impl Scene {
     /// Waits until every view has caught up or is stopped, and gives what is stopped, each as its name and code.
     async fn stops(&mut self) -> Vec<String> {
         self.beat().await;
-        let have_settled = |status: &Status| {
-            let behind = || status.teams.iter().filter(|team| team.visible_epoch < self.epoch);
-            forks(status).all(|fork| behind().all(|team| fork["team"] != team.name))
-        };
-        let status = self.until("the forks catch up", have_settled).await;
+        let status = self.until_computed().await;
         let names: Vec<&str> = status.stops.iter().map(|stop| &*stop.name).collect();
         assert_eq!(status.others["stopped_views"], json!(names));
         status.stops.iter().map(|stop| format!("{} {}", stop.name, stop.code)).collect()
@@ -303,7 +315,7 @@ async fn an_edit_that_replays_a_million_facts_stops_no_view() {
         let numbers = format!("generate_series({}, {}) n", batch * 20_000 + 1, (batch + 1) * 20_000);
         scene.run(&format!("INSERT INTO moves SELECT n, 1, repeat(md5(n::text), 4) FROM {numbers}")).await;
     }
-    assert_eq!(scene.run("SELECT * FROM noted").await, json!([["Oslo", 1_000_000, 32]]));
+    assert_eq!(scene.run_once_computed("SELECT * FROM noted").await, json!([["Oslo", 1_000_000, 32]]));
     scene.run("INSERT INTO ports VALUES (1, 'Lima')").await;
     assert_eq!(scene.stops().await, [""; 0]);
     assert_eq!(scene.run("SELECT * FROM noted").await, json!([["Lima", 1_000_000, 32]]));
@@ -327,7 +339,7 @@ async fn edit_stops_join_never_although_it_replays_a_large_spilled_key() {
     }
     within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
         scene.run("INSERT INTO ports VALUES (1, 'Oslo')").await;
-        assert_eq!(scene.run("SELECT * FROM different").await, json!([["Oslo", 200_000]]));
+        assert_eq!(scene.run_once_computed("SELECT * FROM different").await, json!([["Oslo", 200_000]]));
         // This gets in only when the worker has flushed what that epoch made.
         scene.run("INSERT INTO moves VALUES (0, 1, 'one more')").await;
         assert_eq!(scene.stops().await, [""; 0]);
@@ -365,7 +377,7 @@ async fn a_row_that_renumbers_a_large_partition_stops_no_view() {
         )
         .await;
     scene.run("INSERT INTO t SELECT generate_series(1, 499999)").await;
-    scene.run("SELECT * FROM numbered").await;
+    scene.run_once_computed("SELECT * FROM numbered").await;
     scene.run("INSERT INTO t VALUES (0)").await;
     assert_eq!(scene.stops().await, [""; 0]);
     assert_eq!(scene.run("SELECT * FROM numbered").await, json!([[2 * 500_000_u64 * 500_001]]));

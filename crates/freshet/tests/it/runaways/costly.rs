@@ -168,7 +168,7 @@ async fn self_joined_batch_passes_memory_never() {
     let rows: String = (0..3_000_000).map(|kind| format!("{kind},0\n")).collect();
     within_budget(scene.cluster.process_id("w1").unwrap(), 48, async {
         scene.send("styles", format!("kind,size\n{rows}"), WAIT_MAX).await.unwrap();
-        assert_eq!(scene.run("SELECT * FROM v").await, json!([[2_999_999, 0]]));
+        assert_eq!(scene.run_once_computed("SELECT * FROM v").await, json!([[2_999_999, 0]]));
     })
     .await;
 }
@@ -191,7 +191,7 @@ async fn large_sort_passes_memory_never() {
             .await;
         within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
             scene.run("INSERT INTO t SELECT generate_series(1, 1000000)").await;
-            assert_eq!(scene.run("SELECT * FROM v").await, json!([[1_000_000]]));
+            assert_eq!(scene.run_once_computed("SELECT * FROM v").await, json!([[1_000_000]]));
         })
         .await;
     }
@@ -224,7 +224,7 @@ async fn a_spoiled_swap_file_changes_no_answer_and_stops_no_view() {
             )
             .await;
         scene.run("INSERT INTO t SELECT generate_series(1, 200000)").await;
-        assert_eq!(scene.run("SELECT * FROM v").await, json!([[200_000, 600 * 200_000]]));
+        assert_eq!(scene.run_once_computed("SELECT * FROM v").await, json!([[200_000, 600 * 200_000]]));
         assert_eq!(scene.stops().await, [""; 0]);
     };
     tokio::select! {

@@ -130,10 +130,23 @@ async fn a_view_that_is_costly_in_every_epoch_keeps_up_and_is_never_seen_between
         ))
         .await;
     let (producer, reader) = (scene.cluster.client(), scene.cluster.client());
-    let produce = async {
-        for _ in 0..200 {
+    // It gives the number of states that the view passes through after the last batch.
+    let produce_up_to = async |rows: u64| {
+        for _ in 0..100 {
             producer.sql("INSERT INTO t VALUES (1)").await.unwrap();
         }
+        let mut states = std::collections::BTreeSet::new();
+        while !states.contains(&Some(rows)) {
+            states.extend(reader.select("SELECT max FROM v", 0).await.map(|answer| answer.rows[0][0].as_u64()));
+            sleep(Duration::from_millis(20)).await;
+        }
+        states.len()
+    };
+    let produce = async {
+        // The first epochs are sealed before there is a fork that could skip them.
+        produce_up_to(100).await;
+        let states = produce_up_to(200).await;
+        assert!(states <= 6, "it has worked off its backlog in {states} steps");
     };
     let read = async {
         loop {
@@ -143,12 +156,10 @@ async fn a_view_that_is_costly_in_every_epoch_keeps_up_and_is_never_seen_between
         }
     };
     tokio::select! {
-        () = produce => {}
+        produced = timeout(WAIT_MAX, produce) => produced.expect("the view catches up"),
         () = read => {}
     }
     assert_eq!(scene.forked().await, ["v"]);
-    // One at a time, the epochs would take it a minute.
-    scene.run("ALTER POOL default SET (max_lag = '30 seconds')").await;
     assert_eq!(scene.stops().await, [""; 0]);
     assert_eq!(scene.run("TABLE v").await, json!([[200, 32]]));
 }

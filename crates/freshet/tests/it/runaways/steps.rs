@@ -16,7 +16,7 @@ async fn one_busy_port() -> Scene {
         )
         .await;
     scene.run(&format!("INSERT INTO moves SELECT generate_series(1, {MOVES}), 1")).await;
-    assert_eq!(scene.run("SELECT * FROM counted").await, json!([["Oslo", MOVES]]));
+    assert_eq!(scene.run_once_computed("SELECT * FROM counted").await, json!([["Oslo", MOVES]]));
     scene
 }
 
