@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_placement::deal;
 use freshet_protocol::control::Order;
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{Name, TeamId};
@@ -13,13 +14,12 @@ use tokio::time::Instant;
 use super::Leader;
 use super::workers::Crew;
 use crate::steer::{
-    Change, Deal, Dealer, Demand, Hand, Known, Outlook, RECONNECT_GRACE, Sharers, Sides, Twinning, machines,
+    BUSY_MAX, Change, Deal, Dealer, Demand, Hand, Known, MEMORY_MAX, Outlook, RECONNECT_GRACE, Sharers, Sides,
+    Twinning, busy_on_fewer, machines,
 };
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
-/// Strained twins are dealt their workers anew if those would then be less busy than this.
-const REDEALT_BUSY_MAX: f64 = 0.7;
 
 #[derive(Default)]
 pub struct Dealers {
@@ -156,43 +156,64 @@ impl Leader {
             self.review_twinning(now, pool, staffing, hands, outlook);
         }
         let has_twins = staffing.twinning.has_twins();
-        for (side, dealer) in Twin::BOTH.into_iter().zip(&mut staffing.dealers).take(1 + usize::from(has_twins)) {
-            let demand = |first: &Crew| self.demand(Replica { team: first.id.team.clone(), twin: side });
-            let own = hands.iter().filter(|hand| staffing.sides.of(&hand.name) == side).cloned();
-            dealer.is_for_twins = has_twins;
-            dealer.review(
-                now,
-                &Vec::from_iter(self.staffed_teams(pool).map(demand)),
-                &Vec::from_iter(own),
-                has_heard_all,
-            );
+        for side in Twin::BOTH.into_iter().take(1 + usize::from(has_twins)) {
+            let own = Vec::from_iter(hands.iter().filter(|hand| staffing.sides.of(&hand.name) == side).cloned());
+            // Once both twins of a team are strained, neither has anything to hide the other's move with.
+            let must_wait =
+                has_twins && outlook.busiest <= BUSY_MAX && self.is_in_motion(pool, side.other(), staffing, hands);
+            let dealer = &mut staffing.dealers[side as usize];
+            (dealer.is_for_twins, dealer.must_wait) = (has_twins, must_wait);
+            dealer.review(now, &self.demands(now, pool, side), &own, has_heard_all);
         }
     }
 
+    /// Whether some replica of this side is changing its members, or is about to.
+    fn is_in_motion(&self, pool: &str, side: Twin, staffing: &Staffing, hands: &[Hand]) -> bool {
+        let is_on_its_way = |hand: &Hand| {
+            let home = staffing.home(&hand.name).filter(|home| home.twin == side);
+            hand.is_fit && home.and_then(|it| self.crews.get(it)).is_some_and(|it| !self.is_member(&hand.name, it))
+        };
+        self.crews_of(pool).any(|crew| crew.id.twin == side && crew.steering.is_changing_members())
+            || hands.iter().any(is_on_its_way)
+    }
+
+    /// [`Outlook::busiest`] for a pool without twins, whose smaller side would have so many workers.
+    fn forecast(&self, now: Instant, weights: &BTreeMap<TeamId, f64>, workers: usize) -> f64 {
+        if weights.is_empty() {
+            return 0.0;
+        }
+        let busy = |(team, due)| {
+            let crew = self.crews.get(&Replica::of(team))?;
+            Some(busy_on_fewer(self.pressure(now, crew), self.members_of(crew).count(), due))
+        };
+        let sizes = deal(workers, &Vec::from_iter(weights.values().copied()), 1);
+        weights.keys().zip(sizes).filter_map(busy).fold(0.0, f64::max)
+    }
+
     fn review_twinning(&self, now: Instant, pool: &str, staffing: &mut Staffing, hands: &[Hand], outlook: Outlook) {
-        let loads = BTreeMap::from_iter(self.staffed_teams(pool).map(|it| (it.id.team.clone(), self.present_load(it))));
         let halves = (!staffing.twinning.has_twins()).then(|| Sides::halve(hands, |worker| staffing.home(worker)));
         let sides = halves.as_ref().unwrap_or(&staffing.sides);
         let [a, b] = Twin::BOTH.map(|side| hands.iter().filter(|it| it.is_fit && sides.of(&it.name) == side).count());
         let smaller_side = a.min(b);
-        let best_case = || staffing.dealer(Twin::A).best_case(smaller_side, &Vec::from_iter(loads.values().copied()));
+        let weights = staffing.dealer(Twin::A).weights();
         let mut outlook = Outlook {
             workers: a + b,
-            has_two_sides: smaller_side >= loads.len() && 4 * smaller_side >= a + b,
-            is_misdealt: outlook.is_strained && best_case() < REDEALT_BUSY_MAX,
+            has_two_sides: smaller_side >= self.staffed_teams(pool).count() && 4 * smaller_side >= a + b,
+            busiest: if halves.is_some() { self.forecast(now, &weights, smaller_side) } else { outlook.busiest },
+            is_dealing: staffing.dealers.iter().any(|dealer| dealer.is_dealing(now)),
             ..outlook
         };
         if self.config.forces_twins {
-            outlook = Outlook { is_unused: true, busy: 0.0, is_strained: false, ..outlook };
+            outlook = Outlook { is_unused: true, busiest: 0.0, ..outlook };
         }
         let Some(change) = staffing.twinning.review(now, outlook) else { return };
-        tracing::info!(pool, ?change, reason = staffing.twinning.reason(), "changing a pool's twins");
+        let Outlook { busiest, memory, .. } = outlook;
+        tracing::info!(pool, ?change, reason = staffing.twinning.reason(), busiest, memory, "changing a pool's twins");
         match change {
             Change::MakeTwins => {
                 staffing.sides = halves.expect("it had no twins");
-                staffing.redeal(&staffing.dealer(Twin::A).weights());
+                staffing.redeal(&weights);
             }
-            Change::Redeal => staffing.redeal(&loads),
             Change::EndTwins => (staffing.sides, staffing.dealers[Twin::B as usize]) = Default::default(),
         }
         for dealer in &mut staffing.dealers {
@@ -200,22 +221,36 @@ impl Leader {
         }
     }
 
+    /// A strained team can't wait for the longer averages, so all teams of its side are then judged by their present loads.
+    fn demands(&self, now: Instant, pool: &str, side: Twin) -> Vec<Demand> {
+        let is_urgent = self.crews_of(pool).any(|crew| crew.id.twin == side && self.pressure(now, crew) > BUSY_MAX);
+        let demand = |first: &Crew| self.demand(now, Replica { team: first.id.team.clone(), twin: side }, is_urgent);
+        self.staffed_teams(pool).map(demand).collect()
+    }
+
     /// A twin B is dealt its workers before it is opened, and keeps them while it is opened again.
-    fn demand(&self, replica: Replica) -> Demand {
+    fn demand(&self, now: Instant, replica: Replica, is_urgent: bool) -> Demand {
         let starting_share = self.ledger.rules_of(&replica.team).and_then(|rules| rules.starting_share);
         let Some(crew) = self.crews.get(&replica) else {
-            return Demand { replica, members: BTreeSet::new(), starting_share, load: None, lacks_memory: false };
+            return Demand { replica, starting_share, ..Demand::default() };
         };
         let ledger = self.ledger.replica(&crew.id);
         let members: BTreeSet<Name> = ledger.members.workers.iter().map(|worker| worker.name.clone()).collect();
+        let measured = if is_urgent { crew.gauge.load() } else { crew.gauge.load().and(crew.sizing.load()) };
         // Workers whose memory is full hold producers back as if they were always busy.
-        let load =
-            if crew.admission.short_of_memory.is_some() { Some(members.len() as f64) } else { crew.sizing.load() };
+        let load = if crew.admission.short_of_memory.is_some() { Some(members.len() as f64) } else { measured };
+        // Twins end when one runs short of either time or memory, so the scarcer of the two counts.
+        let for_memory = match self.has_twins(crew.id.team.pool()) {
+            true => members.len() as f64 * self.memory_share(crew) * BUSY_MAX / MEMORY_MAX,
+            false => 0.0,
+        };
+        let load = load.map(|load| load.max(for_memory));
         Demand {
             replica,
             members,
             starting_share,
-            load: load.filter(|_| !crew.steering.is_rebalancing() && !ledger.is_starting()),
+            load: load.filter(|_| !crew.steering.is_changing_members() && !ledger.is_starting()),
+            is_strained: self.pressure(now, crew) > BUSY_MAX,
             lacks_memory: crew.steering.shortage().is_some(),
         }
     }

@@ -7,6 +7,7 @@ mod cut_off;
 mod dealing;
 mod door;
 mod gateways;
+mod gauge;
 mod lease;
 mod rest;
 mod runners;

@@ -15,21 +15,20 @@ use tokio::time::Instant;
 use super::Leader;
 use super::workers::{Crew, DISPATCH_AHEAD_MAX};
 use crate::log::{Record, ReplicaRecord};
-use crate::steer::{Known, OtherTwin, Outlook};
+use crate::seal::Restraint;
+use crate::steer::{BUSY_MAX, Known, OtherTwin, Outlook};
 
 /// A twin is behind once rows have waited this much longer for it than for the other.
 const BEHIND: Duration = Duration::from_millis(300);
-/// A pool gives its twins up once one has been behind for this long. The log is kept for it meanwhile.
+/// A pool gives its twins up once one has been far behind for this long, and is not catching up. The log is kept for it meanwhile.
 const STRAGGLING_MAX: Duration = Duration::from_secs(30);
+const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// A new twin has this long to load its state and to catch up.
 const STARTING_MAX: Duration = Duration::from_secs(180);
-/// A replica is strained if a member is this busy. Journal 3040 has the measurements.
-const BUSY_MAX: f32 = 0.9;
-/// It is also strained if a member is this busy, and rows wait this long for it or for room in an epoch.
-const BUSY_WHILE_LATE: f32 = 0.5;
-const LATE: Duration = Duration::from_millis(600);
-/// A backfill or a new catalog keeps members busy whatever the load. Only a wait of this length counts then.
-const LATE_IN_FLUX: Duration = Duration::from_millis(1500);
+/// A replica counts as fully busy if a member is this busy, and rows wait this long for room in an epoch and then for it.
+const BUSY_WHILE_LATE: f64 = 0.5;
+const LATE: Duration = Duration::from_millis(1500);
+/// A new catalog keeps members busy for up to so many epochs, whatever the load.
 const NEW_CATALOG_EPOCHS: u64 = 20;
 /// A twin that was closed is opened again after this long, doubled for each time in a row that it was closed young.
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
@@ -70,23 +69,25 @@ impl Leader {
         self.started_twin_of(crew).filter(|twin| lead(twin) > lead(crew)).unwrap_or(crew)
     }
 
-    fn is_behind(&self, now: Instant, crew: &Crew, twin: &Crew) -> bool {
+    fn is_behind(&self, now: Instant, crew: &Crew, twin: &Crew, by: Duration) -> bool {
         let is_down =
             |crew: &Crew| !self.has_started(crew) || crew.steering.is_recovering(now, &self.ledger.replica(&crew.id));
-        is_down(crew) && !is_down(twin) || crew.admission.backlog_age(now) > twin.admission.backlog_age(now) + BEHIND
+        is_down(crew) && !is_down(twin) || crew.admission.backlog_age(now) > twin.admission.backlog_age(now) + by
     }
 
     /// Tells a crew what its twin is doing. Call it just before the crew decides, since the twin may just have.
     pub(super) fn show_twin(&mut self, now: Instant, name: &Replica) {
         let crew = &self.crews[name];
         let twin = self.started_twin_of(crew);
-        let is_held_up = |crew: &Crew| crew.admission.restraint(now).is_some();
-        let straggles = twin.is_some_and(|it| self.is_behind(now, crew, it) || is_held_up(crew) && !is_held_up(it));
+        let is_held_up = |crew: &Crew| crew.admission.restraint(now).is_some_and(|it| it != Restraint::Compute);
+        let trails =
+            |by| twin.is_some_and(|it| self.is_behind(now, crew, it, by) || is_held_up(crew) && !is_held_up(it));
+        let straggles = trails(FAR_BEHIND);
         let other = twin.map(|twin| OtherTwin {
             is_moving: twin.steering.is_rebalancing(),
             needs_cover: twin.steering.is_handing_over()
-                || twin.steering.catch_up.is_some() && !straggles
-                || self.is_behind(now, twin, crew),
+                || twin.steering.catch_up.is_some() && !trails(BEHIND)
+                || self.is_behind(now, twin, crew, BEHIND),
             busiest: self.busiest(twin),
         });
         let is_alone = self.members_of(crew).count() == 1;
@@ -149,7 +150,7 @@ impl Leader {
         let lacks_memory = |crew: &Crew| crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
         let pool = first.id.team.pool();
         self.has_twins(pool) && !first.is_retired(now)
-            || self.is_behind(now, first, second) && !self.crews_of(pool).any(lacks_memory)
+            || self.is_behind(now, first, second, BEHIND) && !self.crews_of(pool).any(lacks_memory)
     }
 
     pub(super) fn members_of<'a>(&'a self, crew: &'a Crew) -> impl Iterator<Item = &'a Known> {
@@ -160,49 +161,51 @@ impl Leader {
         self.members_of(crew).map(|known| known.busy).fold(0.0, f32::max)
     }
 
-    /// How many workers' worth of time a team needs just now. Of two twins the lesser counts, as one may have a slow worker.
-    pub(super) fn present_load(&self, first: &Crew) -> f64 {
-        let load = |crew| self.members_of(crew).map(|known| f64::from(known.busy)).sum::<f64>();
-        self.started_twin_of(first).map_or(f64::INFINITY, load).min(load(first))
+    /// The share of its time that the busiest member needs to keep up with the input.
+    pub(super) fn pressure(&self, now: Instant, crew: &Crew) -> f64 {
+        let (ledger, pace) = (self.ledger.replica(&crew.id), crew.gauge.pace());
+        let busiest = f64::from(self.busiest(crew));
+        let held_back = if ledger.settings().backpressure { self.sealer.waited(now) } else { Duration::ZERO };
+        let is_late = crew.admission.backlog_age(now) + held_back > LATE && pace <= 1.0;
+        let is_in_flux = crew.steering.catch_up.is_some()
+            || ledger.is_building()
+            || crew.furthest.0 < ledger.sealed().catalog.since.0 + NEW_CATALOG_EPOCHS;
+        match busiest / pace {
+            // Members that are mostly idle fall behind for another reason than their load.
+            _ if busiest <= BUSY_WHILE_LATE => busiest,
+            needed if is_late && crew.steering.catch_up.is_none() => needed.max(1.0),
+            needed if is_in_flux => needed.min(BUSY_MAX),
+            needed => needed,
+        }
     }
 
-    fn is_strained(&self, now: Instant, crew: &Crew) -> bool {
-        let (ledger, busiest) = (self.ledger.replica(&crew.id), self.busiest(crew));
-        let held_back = if ledger.settings().backpressure { self.sealer.waited(now) } else { Duration::ZERO };
-        let waited = crew.admission.backlog_age(now).max(held_back);
-        let is_in_flux = ledger.is_building() || crew.furthest.0 < ledger.sealed().catalog.since.0 + NEW_CATALOG_EPOCHS;
-        busiest > BUSY_WHILE_LATE
-            && if is_in_flux { waited > LATE_IN_FLUX } else { waited > LATE || busiest > BUSY_MAX }
+    /// The share of its members' memory that a replica's state takes.
+    pub(super) fn memory_share(&self, crew: &Crew) -> f64 {
+        let sum = |bytes: fn(&Known) -> u64| self.members_of(crew).map(|known| bytes(known) as f64).sum::<f64>();
+        sum(|known| known.vitals.state_bytes) / sum(|known| known.identity.memory_budget).max(1.0)
     }
 
     /// All of a pool's outlook that does not depend on how its workers are dealt out.
     pub(super) fn outlook(&self, now: Instant, pool: &str) -> Outlook {
         let mut outlook = Outlook { is_unused: true, is_settled: true, ..Outlook::default() };
-        let mut members = 0;
         for crew in self.crews_of(pool).filter(|crew| crew.closing_since.is_none()) {
             let ledger = self.ledger.replica(&crew.id);
             outlook.is_unused &= !ledger.has_views(&crew.id.team);
             outlook.is_settled &= !crew.steering.is_rebalancing() && !ledger.is_building() && !ledger.is_starting();
-            outlook.is_strained |= self.has_started(crew)
-                && crew.steering.catch_up.is_none()
-                && self.is_strained(now, crew)
-                && self.started_twin_of(crew).is_none_or(|twin| self.is_strained(now, twin));
+            if self.has_started(crew) {
+                // Of two twins the lesser counts, as one may have lost workers or have a slow one.
+                let of_twin = self.started_twin_of(crew).map_or(f64::INFINITY, |twin| self.pressure(now, twin));
+                outlook.busiest = outlook.busiest.max(self.pressure(now, crew).min(of_twin));
+            }
             let patience = if self.has_started(crew) { STRAGGLING_MAX } else { STARTING_MAX };
-            outlook.has_straggler |= crew.straggling_since.is_some_and(|since| now - since > patience);
+            outlook.has_straggler |=
+                crew.straggling_since.is_some_and(|since| now - since > patience) && crew.gauge.pace() <= 1.0;
             outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
             let is_refused = |crew: &Crew| self.store_refusal(crew).is_some();
             outlook.is_store_full |= is_refused(crew) && self.twin_of(crew).is_none_or(is_refused);
             let is_full = crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
-            outlook.memory = outlook.memory.max(is_full.into());
-            let sum = |bytes: fn(&Known) -> u64| self.members_of(crew).map(|known| bytes(known) as f64).sum::<f64>();
-            let memory = sum(|known| known.vitals.state_bytes) / sum(|known| known.identity.memory_budget).max(1.0);
-            outlook.memory = outlook.memory.max(memory);
-            for known in self.members_of(crew) {
-                outlook.busy += f64::from(known.busy);
-                members += 1;
-            }
+            outlook.memory = outlook.memory.max(is_full.into()).max(self.memory_share(crew));
         }
-        outlook.busy /= f64::from(members.max(1));
         outlook
     }
 }

@@ -9,6 +9,7 @@ use freshet_protocol::team::Replica;
 use freshet_protocol::{Epoch, Peer, Rank, Term};
 use tokio::time::Instant;
 
+use super::gauge::Gauge;
 use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
@@ -37,6 +38,7 @@ pub struct Crew {
     /// As [`Config::step_fuel`].
     step_fuel: Option<Fuel>,
     pub sizing: Sizing,
+    pub gauge: Gauge,
     /// The entry in flight starts a generation, so the present one gets no more epochs.
     changing_members: bool,
     /// The entry in flight lists a finished rebalance, which the status can't show yet.
@@ -73,6 +75,7 @@ impl Crew {
             pacing: Pacing::new(config, now),
             step_fuel: config.step_fuel,
             sizing: Sizing::new(now),
+            gauge: Gauge::new(now),
             steering: Steering::new(config, now, term, ledger),
             changing_members: false,
             settling: false,
@@ -148,6 +151,9 @@ impl Crew {
                 if changes.iter().any(|change| change.cause == Cause::Team) {
                     // The team may have given views away, so its earlier load says nothing.
                     self.sizing = Sizing::new(now);
+                }
+                if changes.iter().any(|change| change.cause != Cause::Skew) {
+                    self.gauge = Gauge::new(now);
                 }
                 self.start_generation(now, ledger);
             }
@@ -261,7 +267,9 @@ impl Crew {
             busiest: self.steering.twin.map_or(busiest, |twin| busiest.min(twin.busiest)),
         };
         self.pacing.observe(now, (!stalled).then_some(activity));
-        self.sizing.observe(now, (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64));
+        let busy_workers = (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64);
+        self.sizing.observe(now, busy_workers);
+        self.gauge.observe(now, busy_workers, self.admission.backlog_age(now));
         self.admission.interval = self.pacing.interval();
         self.admission.short_of_memory = short_of_memory;
         self.admission.unsaved_limit.allowance = members.workers.iter().map(allowance).reduce(|a, b| a + b);

@@ -16,6 +16,12 @@ const GAIN_MIN: f64 = 1.2;
 /// And only if that has been so for this long. The time doubles with each deal in a row, so that a wrong model can't flap.
 const PATIENCE: Duration = Duration::from_secs(8);
 const DOUBLINGS_MAX: u32 = 4;
+/// While a team is strained, this gain is enough. The deal comes once it would have saved that team this much time, which
+/// is about what a move costs, and which doubles likewise.
+const STRAINED_GAIN_MIN: f64 = 1.1;
+const MOVE_COST: Duration = Duration::from_millis(400);
+/// A deal counts as under way for this long.
+const DEAL_LASTS: Duration = Duration::from_secs(5);
 /// Deals are in a row if there is less than this between them.
 const DEALS_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 /// Until some team's workers are this busy, their time is mostly the fixed cost of epochs, and says little about the load.
@@ -25,13 +31,16 @@ const SHORTAGE_FACTOR: f64 = 1.5;
 const SHORTAGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What is known of a team just now.
+#[derive(Default)]
 pub struct Demand {
     pub replica: Replica,
     pub members: BTreeSet<Name>,
     /// As [`freshet_protocol::gateway::TeamRules::starting_share`].
     pub starting_share: Option<f32>,
-    /// In workers' worth of time. `None` while it is recovering or moving vnodes.
+    /// In workers' worth of time. `None` until it has been measured with its present members.
     pub load: Option<f64>,
+    /// It hardly keeps up, or not at all.
+    pub is_strained: bool,
     pub lacks_memory: bool,
 }
 
@@ -59,6 +68,8 @@ pub struct Dealer {
     raised: Option<Instant>,
     /// It deals out one [side](super::Sides) of a pool with twins.
     pub is_for_twins: bool,
+    /// The other side is changing its members, so this one must serve undisturbed.
+    pub must_wait: bool,
     is_redeal_due: bool,
 }
 
@@ -82,9 +93,9 @@ impl Dealer {
         self.is_redeal_due = true;
     }
 
-    /// The highest load on one of so many workers, if they were dealt out by these loads.
-    pub fn best_case(&self, workers: usize, loads: &[f64]) -> f64 {
-        highest(loads, &deal(workers, loads, self.least(workers, loads.len())))
+    /// Whether it has just dealt workers out for the load, or will if the load stays as it is.
+    pub fn is_dealing(&self, now: Instant) -> bool {
+        self.uneven_since.is_some() || self.deals.is_some_and(|(_, last)| now - last < DEAL_LASTS)
     }
 
     fn least(&self, workers: usize, teams: usize) -> usize {
@@ -127,7 +138,7 @@ impl Dealer {
             || self.adopt_loads(now, teams, &mut weights, &sizes, least)
         {
             let due = deal(fit.len(), &weights, least);
-            tracing::info!(pool = %teams[0].replica, from = ?sizes, to = ?due, "dealing workers out to teams");
+            tracing::info!(pool = %teams[0].replica, from = ?sizes, to = ?due, weights = format!("{weights:.1?}"), "dealing workers out to teams");
             self.transfer(teams, &fit, sizes, &due);
             self.weights = teams.iter().map(|team| team.replica.clone()).zip(weights).collect();
             self.uneven_since = None;
@@ -178,16 +189,18 @@ impl Dealer {
     ) -> bool {
         let measured: Option<Vec<f64>> = teams.iter().map(|team| team.load).collect();
         let loads = measured.map(|loads| if highest(&loads, sizes) >= BUSY_MIN { loads } else { weights.clone() });
-        let is_uneven = |loads: &Vec<f64>| {
-            let due = deal(sizes.iter().sum(), loads, least);
-            highest(loads, sizes) > GAIN_MIN * highest(loads, &due) || sizes.iter().any(|size| *size < least)
-        };
+        let gain = |loads: &[f64]| highest(loads, sizes) / highest(loads, &deal(sizes.iter().sum(), loads, least));
+        let is_strained = teams.iter().any(|team| team.is_strained);
+        let gain_min = if is_strained { STRAINED_GAIN_MIN } else { GAIN_MIN };
+        let is_uneven = |loads: &[f64]| gain(loads) > gain_min || sizes.iter().any(|size| *size < least);
         let Some(loads) = loads.filter(|loads| !self.is_shared && is_uneven(loads)) else {
             self.uneven_since = None;
             return false;
         };
         let deals = self.deals.filter(|(_, last)| now - *last < DEALS_FORGOTTEN_AFTER).map_or(0, |(deals, _)| deals);
-        if now - *self.uneven_since.get_or_insert(now) < PATIENCE * (1 << deals.min(DOUBLINGS_MAX)) {
+        let waited = (now - *self.uneven_since.get_or_insert(now)) / (1 << deals.min(DOUBLINGS_MAX));
+        let has_paid = is_strained && waited.as_secs_f64() * (gain(&loads) - 1.0) >= MOVE_COST.as_secs_f64();
+        if self.must_wait || waited < PATIENCE && !has_paid {
             return false;
         }
         (self.deals, *weights) = (Some((deals + 1, now)), loads);
@@ -247,7 +260,7 @@ mod tests {
             }));
             let team = |number, members, starting_share| {
                 let replica = Replica::of(&TeamId::numbered("default", number));
-                Demand { replica, members, starting_share, load: Some(0.0), lacks_memory: false }
+                Demand { replica, members, starting_share, load: Some(0.0), is_strained: false, lacks_memory: false }
             };
             let all = hands.iter().map(|hand| hand.name.clone()).collect();
             let teams = vec![team(0, all, None), team(1, [].into(), Some(0.5)), team(2, [].into(), Some(0.25))];
@@ -291,6 +304,20 @@ mod tests {
         }
         bench.load([6.0, 3.0, 3.0]);
         assert_eq!((bench.run(600), bench.sizes()), (6, vec![12, 6, 6]));
+    }
+
+    #[test]
+    fn a_strained_team_gets_workers_the_sooner_the_more_it_gains_but_not_while_its_twin_moves() {
+        let seconds_until_deal = |loads, must_wait| {
+            let mut bench = Bench::new();
+            bench.load(loads);
+            (bench.teams[0].is_strained, bench.dealer.must_wait) = (true, must_wait);
+            (0..60).find(|_| bench.run(1) > 0)
+        };
+        assert_eq!(seconds_until_deal([12.0, 3.0, 3.0], false), Some(1));
+        assert_eq!(seconds_until_deal([6.0, 9.0, 5.0], false), Some(3));
+        assert_eq!(seconds_until_deal([6.0, 11.0, 5.5], false), None);
+        assert_eq!(seconds_until_deal([12.0, 3.0, 3.0], true), None);
     }
 
     #[test]

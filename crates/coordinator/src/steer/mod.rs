@@ -41,7 +41,7 @@ pub use parts::RunOrders;
 pub use roster::{Deal, Known, Roster, Sharers};
 pub use sides::Sides;
 pub use target::{Target, machines};
-pub use twinning::{Change, Outlook, Twinning};
+pub use twinning::{BUSY_MAX, Change, MEMORY_MAX, Outlook, Twinning, busy_on_fewer};
 
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
@@ -165,6 +165,12 @@ impl Steering {
 
     pub fn is_rebalancing(&self) -> bool {
         self.moving.is_some() || self.unbalanced.is_some() || self.catch_up.is_some()
+    }
+
+    /// As [`Steering::is_rebalancing`], but a move for skew does not count.
+    pub fn is_changing_members(&self) -> bool {
+        let changes_members = |catch_up: &CatchUp| catch_up.rebalances.iter().any(|it| it.cause != Cause::Skew);
+        self.unbalanced.is_some() || self.catch_up.as_ref().is_some_and(changes_members)
     }
 
     /// Whether a member is gone or suspected to be, or the team has not caught up since one was given up.

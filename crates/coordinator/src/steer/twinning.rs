@@ -4,21 +4,29 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Twins are made while the workers are less busy than this. Each then has under twice as much to do, since part of an
-/// epoch's cost does not depend on its rows. Journal 3040 has the measurements.
-const BUSY_FOR_TWINS: f64 = 0.5;
+/// Twins are made while their busiest worker would be less busy than the first share, and are *strained* above the second.
+/// Journal 3040 has the measurements.
+const BUSY_FOR_TWINS: f64 = 0.8;
+pub const BUSY_MAX: f64 = 0.9;
+/// Half as many workers are 2 to this power times as busy, since part of an epoch's cost does not depend on its rows.
+const CROWDING_EXPONENT: f64 = 0.75;
+/// If twins were made at a load above [`LIGHT`] and did not last, it must fall to this share of that for the next ones.
+const RETRY_SHARE: f64 = 0.8;
+const LIGHT: f64 = 0.4;
 /// Twins are made while the state takes less than the first share of each replica's memory, and end above the second.
 const MEMORY_FOR_TWINS: f64 = 0.3;
-const MEMORY_MAX: f64 = 0.7;
+pub const MEMORY_MAX: f64 = 0.7;
 /// There must have been room for this long. The time doubles whenever twins have ended soon after they were made.
 const PATIENCE: Duration = Duration::from_secs(4);
 const DOUBLINGS_MAX: u32 = 7;
-const SHORT_LIFE: Duration = Duration::from_secs(60);
-/// Twins end once they have been strained for this much longer than they were not.
-const STRAIN_MAX: Duration = Duration::from_millis(1500);
-/// A new deal has this long to relieve them, and another is tried only after the longer time.
-const REDEAL_GRACE: Duration = Duration::from_secs(3);
-const REDEAL_INTERVAL: Duration = Duration::from_secs(20);
+const SHORT_LIFE: Duration = Duration::from_secs(300);
+/// Twins end once they have been strained for longer than they were not, by a margin within these bounds.
+const STRAIN_MIN: Duration = Duration::from_secs(2);
+const STRAIN_MAX: Duration = Duration::from_secs(20);
+/// The margin lets them work off the input of an outage of this length, at their usual load.
+const OUTAGE: Duration = Duration::from_secs(8);
+/// The usual load is averaged over about this long.
+const USUAL_SMOOTHING: Duration = Duration::from_secs(10);
 /// Twins outlast a lack of workers by this long, since lost workers often come back.
 const SHRUNK_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -33,14 +41,12 @@ pub struct Outlook {
     pub is_unused: bool,
     /// No team is starting, recovering, backfilling or moving vnodes.
     pub is_settled: bool,
-    /// The share of their time that the workers spend computing.
-    pub busy: f64,
+    /// The share of its time that the busiest worker needs to keep up while there are twins, or would need if there were.
+    pub busiest: f64,
     /// The highest share of a replica's memory that its state takes.
     pub memory: f64,
-    /// Some team has no replica that easily keeps up.
-    pub is_strained: bool,
-    /// That would end if the workers were dealt out by the present loads.
-    pub is_misdealt: bool,
+    /// Workers are changing teams for the load, or are about to.
+    pub is_dealing: bool,
     /// Some twin has long been behind the other.
     pub has_straggler: bool,
     pub has_stopped_table: bool,
@@ -51,8 +57,12 @@ pub struct Outlook {
 #[derive(Debug, PartialEq)]
 pub enum Change {
     MakeTwins,
-    Redeal,
     EndTwins,
+}
+
+/// How busy a team's worker would be, if the team had `fewer` workers in place of its `present` ones.
+pub fn busy_on_fewer(busy: f64, present: usize, fewer: usize) -> f64 {
+    busy * (present as f64 / fewer.max(1) as f64).powf(CROWDING_EXPONENT)
 }
 
 pub struct Twinning {
@@ -65,8 +75,14 @@ pub struct Twinning {
     roomy_since: Option<Instant>,
     shrunk_since: Option<Instant>,
     short_lives: u32,
+    /// [`Outlook::busiest`] when twins were last made, and what it may be at most for the next ones.
+    busy_when_made: f64,
+    busy_for_twins: f64,
+    /// Its average before the present strain.
+    usually_busy: f64,
     strain: Duration,
-    redealt: Option<Instant>,
+    /// Workers have changed teams during that strain, so it may only be the backlog from before they did.
+    was_misdealt: bool,
     reviewed: Instant,
 }
 
@@ -79,8 +95,12 @@ impl Twinning {
             roomy_since: None,
             shrunk_since: None,
             short_lives: 0,
+            busy_when_made: 0.0,
+            busy_for_twins: BUSY_FOR_TWINS,
+            // A new leader does not know the usual load, and begins with the backlog of its election.
+            usually_busy: if has_twins { BUSY_MAX } else { 0.0 },
             strain: Duration::ZERO,
-            redealt: None,
+            was_misdealt: false,
             reviewed: now,
         }
     }
@@ -95,23 +115,15 @@ impl Twinning {
     }
 
     pub fn review(&mut self, now: Instant, pool: Outlook) -> Option<Change> {
-        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
-        let is_excused = self.redealt.is_some_and(|redealt| now - redealt < REDEAL_GRACE);
-        self.strain = match pool.is_strained && !is_excused && self.has_twins() {
-            true => self.strain + elapsed,
-            false => self.strain.saturating_sub(elapsed),
-        };
+        self.note_strain(now, pool);
         let is_small = self.from_workers.is_some_and(|from| pool.workers < from);
         self.shrunk_since = is_small.then(|| self.shrunk_since.unwrap_or(now));
-        if self.strain >= STRAIN_MAX / 2 && pool.is_misdealt && self.redealt.is_none_or(|it| now - it > REDEAL_INTERVAL)
-        {
-            (self.redealt, self.strain) = (Some(now), Duration::ZERO);
-            return Some(Change::Redeal);
-        }
         let obstacle = self.find_obstacle(now, pool);
         if let Some(made) = self.made {
             self.obstacle = Some(obstacle?);
             self.short_lives = if now - made < SHORT_LIFE && !pool.is_unused { self.short_lives + 1 } else { 0 };
+            let was_misjudged = self.short_lives > 0 && self.busy_when_made > LIGHT;
+            self.busy_for_twins = if was_misjudged { self.busy_when_made * RETRY_SHARE } else { BUSY_FOR_TWINS };
             (self.made, self.roomy_since, self.strain) = (None, None, Duration::ZERO);
             return Some(Change::EndTwins);
         }
@@ -120,15 +132,35 @@ impl Twinning {
         let has_waited = now - self.roomy_since? >= PATIENCE * (1 << self.short_lives.min(DOUBLINGS_MAX));
         (has_waited && pool.is_settled || pool.is_unused).then(|| {
             (self.made, self.obstacle) = (Some(now), None);
+            (self.busy_when_made, self.usually_busy) = (pool.busiest, pool.busiest);
             Change::MakeTwins
         })
+    }
+
+    fn note_strain(&mut self, now: Instant, pool: Outlook) {
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        self.strain = match pool.busiest > BUSY_MAX && self.has_twins() {
+            true => self.strain + elapsed,
+            false => self.strain.saturating_sub(elapsed),
+        };
+        self.was_misdealt = pool.is_dealing || self.was_misdealt && !self.strain.is_zero();
+        if self.strain.is_zero() {
+            let weight = elapsed.div_duration_f64(USUAL_SMOOTHING).min(1.0);
+            self.usually_busy += (pool.busiest.min(BUSY_MAX) - self.usually_busy) * weight;
+        }
+    }
+
+    /// Producers keep their backlog to themselves, so only time tells it from a load that is too high.
+    fn bearable_strain(&self) -> Duration {
+        let catching_up = OUTAGE.mul_f64(self.usually_busy / (1.0 - self.usually_busy));
+        if self.was_misdealt { STRAIN_MAX } else { STRAIN_MAX.min(STRAIN_MIN + catching_up) }
     }
 
     fn find_obstacle(&self, now: Instant, pool: Outlook) -> Option<&'static str> {
         let has_twins = self.has_twins();
         let is_small = self.shrunk_since.is_some_and(|since| !has_twins || now - since >= SHRUNK_PATIENCE);
         let is_busy =
-            if has_twins { self.strain >= STRAIN_MAX } else { pool.busy > BUSY_FOR_TWINS || pool.is_strained };
+            if has_twins { self.strain >= self.bearable_strain() } else { pool.busiest > self.busy_for_twins };
         let lacks_memory = pool.memory > if has_twins { MEMORY_MAX } else { MEMORY_FOR_TWINS };
         let obstacles = [
             (self.from_workers.is_none(), "twins are turned off"),
@@ -148,7 +180,7 @@ mod tests {
     use super::*;
 
     fn calm() -> Outlook {
-        Outlook { workers: 24, has_two_sides: true, is_settled: true, busy: 0.3, ..Outlook::default() }
+        Outlook { workers: 24, has_two_sides: true, is_settled: true, busiest: 0.3, ..Outlook::default() }
     }
 
     /// The first change within ten minutes, and after how many whole seconds it came.
@@ -165,21 +197,46 @@ mod tests {
         assert_eq!(change(Some(20), Outlook { is_unused: true, ..calm() }), Some((Change::MakeTwins, 0)));
         assert_eq!(change(None, calm()), None);
         assert_eq!(change(Some(20), Outlook { workers: 19, ..calm() }), None);
-        assert_eq!(change(Some(20), Outlook { busy: 0.7, ..calm() }), None);
+        assert_eq!(change(Some(20), Outlook { busiest: 0.85, ..calm() }), None);
         assert_eq!(change(Some(20), Outlook { is_store_full: true, ..calm() }), None);
         assert_eq!(change(Some(20), Outlook { memory: 0.4, ..calm() }), None);
     }
 
+    fn at(busiest: f64) -> Outlook {
+        Outlook { busiest, ..calm() }
+    }
+
+    fn made_at(busiest: f64) -> Twinning {
+        let mut twinning = Twinning::new(Some(20), Instant::now(), false);
+        assert_eq!(next_change(&mut twinning, at(busiest)), Some((Change::MakeTwins, 4)));
+        twinning
+    }
+
     #[test]
-    fn strained_twins_get_one_new_deal_and_come_back_ever_more_slowly() {
-        let twinning = &mut Twinning::new(Some(20), Instant::now(), true);
-        let strained = Outlook { is_strained: true, ..calm() };
-        assert_eq!(next_change(twinning, Outlook { is_misdealt: true, ..strained }), Some((Change::Redeal, 0)));
-        assert_eq!(next_change(twinning, Outlook { is_misdealt: true, ..strained }), Some((Change::EndTwins, 4)));
+    fn twins_that_floods_keep_ending_come_back_ever_more_slowly() {
+        let twinning = &mut made_at(0.0);
         for seconds in [8, 16, 32] {
-            assert_eq!(next_change(twinning, calm()), Some((Change::MakeTwins, seconds)));
-            assert_eq!(next_change(twinning, strained), Some((Change::EndTwins, 1)));
+            assert_eq!(next_change(twinning, at(1.0)), Some((Change::EndTwins, 1)));
+            assert_eq!(next_change(twinning, at(0.0)), Some((Change::MakeTwins, seconds)));
         }
+    }
+
+    #[test]
+    fn twins_that_did_not_last_are_tried_again_only_at_a_lower_load() {
+        let twinning = &mut made_at(0.75);
+        assert_eq!(next_change(twinning, at(0.95)), Some((Change::EndTwins, 19)));
+        assert_eq!(next_change(twinning, at(0.7)), None);
+        assert_eq!(next_change(twinning, at(0.55)), Some((Change::MakeTwins, 8)));
+    }
+
+    #[test]
+    fn twins_get_the_time_to_work_off_the_backlog_of_an_outage_an_election_or_a_wrong_deal() {
+        assert_eq!(next_change(&mut made_at(0.5), at(1.0)), Some((Change::EndTwins, 9)));
+        let inherited = &mut Twinning::new(Some(20), Instant::now(), true);
+        assert_eq!(next_change(inherited, at(1.0)), Some((Change::EndTwins, 19)));
+        let misdealt = &mut made_at(0.0);
+        misdealt.review(misdealt.reviewed + Duration::from_secs(1), Outlook { is_dealing: true, ..at(1.0) });
+        assert_eq!(next_change(misdealt, at(1.0)), Some((Change::EndTwins, 18)));
     }
 
     #[test]
