@@ -24,6 +24,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// What vnodes cost is averaged over this long. A worker must be uneven in two such windows before any move.
     pub skew_window: Duration,
+    /// Once the teams have this much state together, their moves take turns, and are made only where they are needed.
+    pub costly_state_bytes: u64,
     /// A pool with so many workers runs each team twice while it has the room. `None` turns twins off.
     pub twins_from_workers: Option<usize>,
     /// For tests and measurements: twins are made without a wait, and kept whatever the load.
@@ -58,6 +60,7 @@ impl Config {
             checkpoint_interval_max: Duration::from_secs(5),
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
+            costly_state_bytes: 4 << 30,
             twins_from_workers: Some(20),
             forces_twins: false,
             routing: None,

@@ -209,6 +209,7 @@ impl Scenario {
         let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {
             skew_window,
+            costly_state_bytes: if self.early_twins && self.coordinators == 3 { 0 } else { u64::MAX },
             forces_twins: self.early_twins && self.gateways > 1,
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),

@@ -37,7 +37,13 @@ impl Worker {
                 }
             }
             (Order::Committed(part), _) => self.commit(part),
-            (Order::Host(hosting), _) => self.to_host = Some(hosting),
+            (Order::Host(hosting), _) => {
+                // Preloads that are called off stop reading at once, since a recovery may need the store.
+                if hosting.preloads.indexes.is_empty() && self.hosting.take().is_some() {
+                    self.loader = None;
+                }
+                self.to_host = Some(hosting);
+            }
             (Order::Trace(epoch, age), _) => {
                 self.reports.push(Report::Timeline(epoch, self.timeline.report(epoch, age)))
             }

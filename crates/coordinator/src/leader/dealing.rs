@@ -12,10 +12,11 @@ use freshet_protocol::{Name, TeamId};
 use tokio::time::Instant;
 
 use super::Leader;
+use super::turns::Bulk;
 use super::workers::Crew;
 use crate::steer::{
-    BUSY_MAX, Change, Deal, Dealer, Demand, Hand, Known, MEMORY_MAX, Outlook, RECONNECT_GRACE, Sharers, Sides,
-    Twinning, busy_on_fewer, machines,
+    BUSY_MAX, Change, Deal, Dealer, Demand, Hand, Known, MoveCost, Outlook, RECONNECT_GRACE, Sharers, Sides, Twinning,
+    busy_on_fewer, machines,
 };
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
@@ -26,6 +27,7 @@ pub struct Dealers {
     /// By the pool's first replica.
     by_pool: BTreeMap<Replica, Staffing>,
     reviewed: Option<Instant>,
+    pub bulk: Bulk,
 }
 
 /// Which replica each of one pool's workers is meant for.
@@ -82,7 +84,8 @@ impl Leader {
         if self.dealers.reviewed.is_some_and(|reviewed| now - reviewed < REVIEW_INTERVAL) {
             return;
         }
-        self.dealers.reviewed = Some(now);
+        let elapsed = now - self.dealers.reviewed.replace(now).unwrap_or(now);
+        self.give_turns(now, elapsed);
         let mut dealers = std::mem::take(&mut self.dealers.by_pool);
         dealers.retain(|first, _| self.crews.contains_key(first));
         for first in self.crews.keys().filter(|replica| replica.is_first()) {
@@ -155,14 +158,13 @@ impl Leader {
         if has_heard_all {
             self.review_twinning(now, pool, staffing, hands, outlook);
         }
-        let has_twins = staffing.twinning.has_twins();
+        let (has_twins, move_cost) = (staffing.twinning.has_twins(), self.move_cost());
         for side in Twin::BOTH.into_iter().take(1 + usize::from(has_twins)) {
             let own = Vec::from_iter(hands.iter().filter(|hand| staffing.sides.of(&hand.name) == side).cloned());
-            // Once both twins of a team are strained, neither has anything to hide the other's move with.
-            let must_wait =
-                has_twins && outlook.busiest <= BUSY_MAX && self.is_in_motion(pool, side.other(), staffing, hands);
+            let must_wait = move_cost != MoveCost::Low && self.has_recovery(now)
+                || has_twins && self.is_in_motion(pool, side.other(), staffing, hands);
             let dealer = &mut staffing.dealers[side as usize];
-            (dealer.is_for_twins, dealer.must_wait) = (has_twins, must_wait);
+            (dealer.is_for_twins, dealer.must_wait, dealer.move_cost) = (has_twins, must_wait, move_cost);
             dealer.review(now, &self.demands(now, pool, side), &own, has_heard_all);
         }
     }
@@ -221,9 +223,10 @@ impl Leader {
         }
     }
 
-    /// A strained team can't wait for the longer averages, so all teams of its side are then judged by their present loads.
+    /// A new load or a strained team can't wait for the longer averages, so the whole side is then judged by its present loads.
     fn demands(&self, now: Instant, pool: &str, side: Twin) -> Vec<Demand> {
-        let is_urgent = self.crews_of(pool).any(|crew| crew.id.twin == side && self.pressure(now, crew) > BUSY_MAX);
+        let is_urgent = self.move_cost() == MoveCost::Rising
+            || self.crews_of(pool).any(|crew| crew.id.twin == side && self.pressure(now, crew) > BUSY_MAX);
         let demand = |first: &Crew| self.demand(now, Replica { team: first.id.team.clone(), twin: side }, is_urgent);
         self.staffed_teams(pool).map(demand).collect()
     }
@@ -241,7 +244,7 @@ impl Leader {
         let load = if crew.admission.short_of_memory.is_some() { Some(members.len() as f64) } else { measured };
         // Twins end when one runs short of either time or memory, so the scarcer of the two counts.
         let for_memory = match self.has_twins(crew.id.team.pool()) {
-            true => members.len() as f64 * self.memory_share(crew) * BUSY_MAX / MEMORY_MAX,
+            true => members.len() as f64 * self.memory_share(crew),
             false => 0.0,
         };
         let load = load.map(|load| load.max(for_memory));

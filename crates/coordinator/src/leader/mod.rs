@@ -15,6 +15,7 @@ mod sizing;
 mod status;
 mod teams;
 mod time;
+mod turns;
 mod twins;
 mod workers;
 

@@ -16,16 +16,16 @@ use super::Leader;
 use super::workers::{Crew, DISPATCH_AHEAD_MAX};
 use crate::log::{Record, ReplicaRecord};
 use crate::seal::Restraint;
-use crate::steer::{BUSY_MAX, Known, OtherTwin, Outlook};
+use crate::steer::{BUSY_MAX, Known, MoveCost, OtherTwin, Outlook};
 
 /// A twin is behind once rows have waited this much longer for it than for the other.
 const BEHIND: Duration = Duration::from_millis(300);
 /// A pool gives its twins up once one has been far behind for this long, and is not catching up. The log is kept for it meanwhile.
 const STRAGGLING_MAX: Duration = Duration::from_secs(30);
 const FAR_BEHIND: Duration = Duration::from_secs(2);
-/// A new twin has this long to load its state and to catch up.
+/// It has this long if it is new or recovering, or if the moves that would end the twins are costly.
 const STARTING_MAX: Duration = Duration::from_secs(180);
-/// A replica counts as fully busy if a member is this busy, and rows wait this long for room in an epoch and then for it.
+/// A replica counts as fully busy if its members are this busy on average, and rows wait this long for room in an epoch and then for it.
 const BUSY_WHILE_LATE: f64 = 0.5;
 const LATE: Duration = Duration::from_millis(1500);
 /// A new catalog keeps members busy for up to so many epochs, whatever the load.
@@ -147,10 +147,9 @@ impl Leader {
 
     /// When a pool gives its twins up, twin B still serves until A has caught up on the workers of both.
     fn needs_twin(&self, now: Instant, first: &Crew, second: &Crew) -> bool {
-        let lacks_memory = |crew: &Crew| crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
         let pool = first.id.team.pool();
         self.has_twins(pool) && !first.is_retired(now)
-            || self.is_behind(now, first, second, BEHIND) && !self.crews_of(pool).any(lacks_memory)
+            || self.is_behind(now, first, second, BEHIND) && !self.crews_of(pool).any(Crew::lacks_memory)
     }
 
     pub(super) fn members_of<'a>(&'a self, crew: &'a Crew) -> impl Iterator<Item = &'a Known> {
@@ -165,18 +164,27 @@ impl Leader {
     pub(super) fn pressure(&self, now: Instant, crew: &Crew) -> f64 {
         let (ledger, pace) = (self.ledger.replica(&crew.id), crew.gauge.pace());
         let busiest = f64::from(self.busiest(crew));
-        let held_back = if ledger.settings().backpressure { self.sealer.waited(now) } else { Duration::ZERO };
-        let is_late = crew.admission.backlog_age(now) + held_back > LATE && pace <= 1.0;
+        let (sum, count) =
+            self.members_of(crew).fold((0.0, 0.0), |(sum, count), known| (sum + known.busy, count + 1.0));
         let is_in_flux = crew.steering.catch_up.is_some()
             || ledger.is_building()
             || crew.furthest.0 < ledger.sealed().catalog.since.0 + NEW_CATALOG_EPOCHS;
         match busiest / pace {
-            // Members that are mostly idle fall behind for another reason than their load.
-            _ if busiest <= BUSY_WHILE_LATE => busiest,
-            needed if is_late && crew.steering.catch_up.is_none() => needed.max(1.0),
+            // Members that are mostly idle wait for the store or for a hot key, and more of them would not help.
+            _ if f64::from(sum) <= BUSY_WHILE_LATE * count => busiest.min(BUSY_MAX),
+            needed if self.is_late(now, crew) => needed.max(1.0),
             needed if is_in_flux => needed.min(BUSY_MAX),
             needed => needed,
         }
+    }
+
+    /// Whether rows wait long for it, and it is not catching up.
+    fn is_late(&self, now: Instant, crew: &Crew) -> bool {
+        let holds_back = self.ledger.replica(&crew.id).settings().backpressure;
+        let held_back = if holds_back { self.sealer.waited(now) } else { Duration::ZERO };
+        crew.admission.backlog_age(now) + held_back > LATE
+            && crew.gauge.pace() <= 1.0
+            && crew.steering.catch_up.is_none()
     }
 
     /// The share of its members' memory that a replica's state takes.
@@ -187,6 +195,7 @@ impl Leader {
 
     /// All of a pool's outlook that does not depend on how its workers are dealt out.
     pub(super) fn outlook(&self, now: Instant, pool: &str) -> Outlook {
+        let is_costly = self.move_cost() != MoveCost::Low;
         let mut outlook = Outlook { is_unused: true, is_settled: true, ..Outlook::default() };
         for crew in self.crews_of(pool).filter(|crew| crew.closing_since.is_none()) {
             let ledger = self.ledger.replica(&crew.id);
@@ -196,15 +205,18 @@ impl Leader {
                 // Of two twins the lesser counts, as one may have lost workers or have a slow one.
                 let of_twin = self.started_twin_of(crew).map_or(f64::INFINITY, |twin| self.pressure(now, twin));
                 outlook.busiest = outlook.busiest.max(self.pressure(now, crew).min(of_twin));
+                let is_late = |crew| self.is_late(now, crew) && f64::from(self.busiest(crew)) > BUSY_WHILE_LATE;
+                outlook.is_late |= is_late(crew) && self.started_twin_of(crew).is_none_or(is_late);
+                outlook.is_recovering |= crew.steering.is_reloading(now);
             }
-            let patience = if self.has_started(crew) { STRAGGLING_MAX } else { STARTING_MAX };
+            let is_sound = self.has_started(crew) && !crew.steering.is_reloading(now);
+            let patience = if is_sound && !is_costly { STRAGGLING_MAX } else { STARTING_MAX };
             outlook.has_straggler |=
                 crew.straggling_since.is_some_and(|since| now - since > patience) && crew.gauge.pace() <= 1.0;
             outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
             let is_refused = |crew: &Crew| self.store_refusal(crew).is_some();
             outlook.is_store_full |= is_refused(crew) && self.twin_of(crew).is_none_or(is_refused);
-            let is_full = crew.admission.short_of_memory.is_some() || crew.steering.shortage().is_some();
-            outlook.memory = outlook.memory.max(is_full.into()).max(self.memory_share(crew));
+            outlook.memory = outlook.memory.max(crew.lacks_memory().into()).max(self.memory_share(crew));
         }
         outlook
     }

@@ -96,6 +96,10 @@ impl Crew {
         self.closing_since.is_some_and(|since| now - since > RETIRE_AFTER)
     }
 
+    pub fn lacks_memory(&self) -> bool {
+        self.admission.short_of_memory.is_some() || self.steering.shortage().is_some()
+    }
+
     /// Whether the sender is welcome.
     pub fn report(&mut self, now: Instant, ledger: &ReplicaLedger, peer: &Peer, report: Report) -> bool {
         let roster = &mut self.steering.roster;

@@ -20,6 +20,10 @@ const COST_KEPT_MAX: f64 = 0.88;
 const LENGTHEN_BELOW: Duration = Duration::from_millis(400);
 /// It is shortened again above this, likewise. The gap is wider than one step can cross.
 const SHORTEN_ABOVE: Duration = Duration::from_millis(1000);
+/// Among dozens of members, one is always far busier than the rest. Until it is this busy, it counts as at most this many
+/// times their mean.
+const SATURATED: f64 = 0.85;
+const BUSIEST_RATIO_MAX: f64 = 1.3;
 /// The wait after a failed trial doubles, up to this many periods.
 const REST_PERIODS_MAX: u32 = 32;
 
@@ -109,6 +113,8 @@ impl Pacing {
         }
         let cost = period.mean_busy.as_secs_f64() / period.rows as f64;
         let busiest = period.busiest.div_duration_f64(period.elapsed);
+        let mean = period.mean_busy.div_duration_f64(period.elapsed);
+        let busiest = if busiest < SATURATED { busiest.min(mean * BUSIEST_RATIO_MAX) } else { busiest };
         // Workers that are behind get their epochs further apart than the interval.
         let spacing = self.interval.max(period.elapsed.div_f64(period.epochs as f64));
         if let Some(trial) = self.trial.take() {

@@ -2,6 +2,7 @@
 //!
 //! Each worker has one *home* team. A joiner goes to the team that needs it most, so a join or a leave moves vnodes only
 //! within one team. Workers change teams at once if a team has lost most of its own, and otherwise only for a lasting gain.
+//! Where moves are costly, only a team that is short of workers gets any, and from one other team at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,13 +12,17 @@ use freshet_protocol::team::{Replica, Twin, replica_workers_min, team_workers_mi
 use freshet_protocol::{Name, TeamId};
 use tokio::time::Instant;
 
+use super::MoveCost;
+
 /// Workers change teams for load only if the busiest team's workers have this many times as much to do as they would then.
 const GAIN_MIN: f64 = 1.2;
 /// And only if that has been so for this long. The time doubles with each deal in a row, so that a wrong model can't flap.
 const PATIENCE: Duration = Duration::from_secs(8);
 const DOUBLINGS_MAX: u32 = 4;
+/// While the cost of moves is rising fast, this takes its place.
+const EARLY_PATIENCE: Duration = Duration::from_secs(3);
 /// While a team is strained, this gain is enough. The deal comes once it would have saved that team this much time, which
-/// is about what a move costs, and which doubles likewise.
+/// is about what a cheap move costs, and which doubles likewise.
 const STRAINED_GAIN_MIN: f64 = 1.1;
 const MOVE_COST: Duration = Duration::from_millis(400);
 /// A deal counts as under way for this long.
@@ -26,6 +31,11 @@ const DEAL_LASTS: Duration = Duration::from_secs(5);
 const DEALS_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 /// Until some team's workers are this busy, their time is mostly the fixed cost of epochs, and says little about the load.
 const BUSY_MIN: f64 = 0.25;
+/// Some team's workers must be this busy for a deal while the cost of moves is rising, and once it is high.
+const EARLY_BUSY_MIN: f64 = 0.35;
+const COSTLY_BUSY_MIN: f64 = 0.6;
+/// A costly deal gives a team at most one more worker for so many that it has.
+const COSTLY_STEP_PARTS: usize = 3;
 /// A team whose workers can't hold its state has its weight raised by this factor, this often.
 const SHORTAGE_FACTOR: f64 = 1.5;
 const SHORTAGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,14 +72,18 @@ pub struct Dealer {
     pub transferred: BTreeSet<Name>,
     /// The pool has under two workers a team, so all of them serve every team.
     pub is_shared: bool,
-    uneven_since: Option<Instant>,
+    /// The workers that have not been fit yet. They count for no team, so their homes are chosen anew once they are.
+    untried: BTreeSet<Name>,
+    /// Since when a deal would have helped, and what moves cost then. The side that goes second gets the same kind of deal.
+    uneven_since: Option<(Instant, MoveCost)>,
     /// How many deals for load there have been in a row, and when the last was.
     deals: Option<(u32, Instant)>,
     raised: Option<Instant>,
     /// It deals out one [side](super::Sides) of a pool with twins.
     pub is_for_twins: bool,
-    /// The other side is changing its members, so this one must serve undisturbed.
+    /// Some replica is recovering, or the other side is changing its members.
     pub must_wait: bool,
+    pub move_cost: MoveCost,
     is_redeal_due: bool,
 }
 
@@ -112,7 +126,9 @@ impl Dealer {
     pub fn review(&mut self, now: Instant, teams: &[Demand], hands: &[Hand], has_heard_all: bool) {
         self.follow_teams(teams);
         let known: BTreeSet<&Name> = hands.iter().map(|hand| &hand.name).collect();
-        self.homes.retain(|worker, home| known.contains(worker) && self.weights.contains_key(home));
+        self.homes.retain(|worker, home| {
+            known.contains(worker) && !self.untried.contains(worker) && self.weights.contains_key(home)
+        });
         let fit: Vec<&Name> = hands.iter().filter(|hand| hand.is_fit).map(|hand| &hand.name).collect();
         self.transferred = fit.iter().filter(|it| self.transferred.contains(**it)).map(|it| Name::clone(it)).collect();
         self.is_shared = has_heard_all && fit.len() < if self.is_for_twins { 1 } else { 2 } * teams.len();
@@ -121,28 +137,68 @@ impl Dealer {
         let mut sizes: Vec<usize> = teams.iter().map(size).collect();
         let mut weights: Vec<f64> = teams.iter().map(|team| self.weights[&team.replica]).collect();
         let least = self.least(fit.len(), teams.len());
-        for hand in hands {
-            if !self.homes.contains_key(&hand.name) {
-                let home = first_home(&hand.name, teams, &weights, &sizes, least);
-                sizes[home] += usize::from(hand.is_fit);
-                self.homes.insert(hand.name.clone(), teams[home].replica.clone());
-            }
-        }
+        self.house_newcomers(teams, hands, &weights, &mut sizes, least);
         if !has_heard_all {
             return;
         }
-        let is_depleted = deal(fit.len(), &weights, least).iter().zip(&sizes).any(|(due, size)| 2 * size < *due);
-        if std::mem::take(&mut self.is_redeal_due)
-            || self.raise_for_memory(now, teams, &mut weights)
-            || is_depleted
-            || self.adopt_loads(now, teams, &mut weights, &sizes, least)
-        {
-            let due = deal(fit.len(), &weights, least);
-            tracing::info!(pool = %teams[0].replica, from = ?sizes, to = ?due, weights = format!("{weights:.1?}"), "dealing workers out to teams");
-            self.transfer(teams, &fit, sizes, &due);
-            self.weights = teams.iter().map(|team| team.replica.clone()).zip(weights).collect();
-            self.uneven_since = None;
+        let due = deal(fit.len(), &weights, least);
+        let is_costly = self.move_cost == MoveCost::High;
+        // A twin that has any worker left can wait for more.
+        let can_wait = |team: usize| is_costly && self.is_for_twins && self.must_wait && sizes[team] > 0;
+        let depleted = (0..teams.len()).find(|&team| 2 * sizes[team] < due[team] && !can_wait(team));
+        let due = if std::mem::take(&mut self.is_redeal_due) || self.raise_for_memory(now, teams, &mut weights) {
+            deal(fit.len(), &weights, least)
+        } else if let Some(team) = depleted {
+            let spares_all = |after: &Vec<usize>| {
+                after.iter().zip(&sizes).zip(&due).all(|((after, size), due)| after >= size || 4 * after >= 3 * due)
+            };
+            let after = from_one_donor(&weights, &sizes, least, team, due[team] - sizes[team]);
+            after.filter(|after| is_costly && spares_all(after)).unwrap_or(due)
+        } else if let Some(due) = self.deal_for_load(now, teams, &mut weights, &sizes, least) {
+            due
+        } else {
+            return;
+        };
+        let loads = Vec::from_iter(teams.iter().map(|team| team.load.unwrap_or_default()));
+        tracing::info!(pool = %teams[0].replica, from = ?sizes, to = ?due, loads = %format!("{loads:.1?}"), "dealing workers out to teams");
+        self.transfer(teams, &fit, sizes, &due);
+        self.weights = teams.iter().map(|team| team.replica.clone()).zip(weights).collect();
+        self.uneven_since = None;
+    }
+
+    /// Those that come together go to their teams in runs, so that a machine serves few teams.
+    fn house_newcomers(
+        &mut self,
+        teams: &[Demand],
+        hands: &[Hand],
+        weights: &[f64],
+        sizes: &mut [usize],
+        least: usize,
+    ) {
+        let mut free = Vec::new();
+        for hand in Vec::from_iter(hands.iter().filter(|hand| !self.homes.contains_key(&hand.name))) {
+            if let Some(team) = present_team(&hand.name, teams, weights, sizes) {
+                sizes[team] += usize::from(hand.is_fit);
+                self.homes.insert(hand.name.clone(), teams[team].replica.clone());
+            } else {
+                free.push(hand);
+            }
         }
+        let needy = |sizes: &[usize]| {
+            let too_small = neediest((0..teams.len()).filter(|team| sizes[*team] < least), weights, sizes);
+            too_small.or_else(|| neediest(0..teams.len(), weights, sizes)).expect("a pool has a team")
+        };
+        free.sort_by_key(|hand| !hand.is_fit);
+        let mut homes = Vec::new();
+        for _ in free.iter().filter(|hand| hand.is_fit) {
+            let team = needy(sizes);
+            sizes[team] += 1;
+            homes.push(team);
+        }
+        homes.sort_unstable();
+        self.untried = free[homes.len()..].iter().map(|hand| hand.name.clone()).collect();
+        homes.resize(free.len(), needy(sizes));
+        self.homes.extend(free.iter().zip(homes).map(|(hand, team)| (hand.name.clone(), teams[team].replica.clone())));
     }
 
     /// A new team takes its weight from the first team, and one that has ended gives it back.
@@ -178,33 +234,48 @@ impl Dealer {
         true
     }
 
-    /// Whether a deal has been worth its pause for long enough. If so, the measured loads become the weights.
-    fn adopt_loads(
+    /// The teams' new sizes, once a deal has been worth its cost for long enough. The weights then follow.
+    fn deal_for_load(
         &mut self,
         now: Instant,
         teams: &[Demand],
         weights: &mut Vec<f64>,
         sizes: &[usize],
         least: usize,
-    ) -> bool {
-        let measured: Option<Vec<f64>> = teams.iter().map(|team| team.load).collect();
-        let loads = measured.map(|loads| if highest(&loads, sizes) >= BUSY_MIN { loads } else { weights.clone() });
-        let gain = |loads: &[f64]| highest(loads, sizes) / highest(loads, &deal(sizes.iter().sum(), loads, least));
-        let is_strained = teams.iter().any(|team| team.is_strained);
-        let gain_min = if is_strained { STRAINED_GAIN_MIN } else { GAIN_MIN };
-        let is_uneven = |loads: &[f64]| gain(loads) > gain_min || sizes.iter().any(|size| *size < least);
-        let Some(loads) = loads.filter(|loads| !self.is_shared && is_uneven(loads)) else {
-            self.uneven_since = None;
-            return false;
+    ) -> Option<Vec<usize>> {
+        let (since, cost) = self.uneven_since.take().unwrap_or((now, self.move_cost));
+        let cost = if cost == MoveCost::Rising { cost } else { self.move_cost };
+        let measured: Vec<f64> = teams.iter().map(|team| team.load).collect::<Option<_>>()?;
+        let (busy, is_strained) = (highest(&measured, sizes), teams.iter().any(|team| team.is_strained));
+        let loads = if busy >= BUSY_MIN { measured } else { weights.clone() };
+        let due = deal(sizes.iter().sum(), &loads, least);
+        let gain = highest(&loads, sizes) / highest(&loads, &due);
+        let is_uneven = gain > if is_strained { STRAINED_GAIN_MIN } else { GAIN_MIN };
+        let is_wanted = match cost {
+            MoveCost::Low => is_uneven || sizes.iter().any(|size| *size < least),
+            MoveCost::Rising => is_uneven && busy >= EARLY_BUSY_MIN,
+            MoveCost::High => is_uneven && busy >= COSTLY_BUSY_MIN,
         };
-        let deals = self.deals.filter(|(_, last)| now - *last < DEALS_FORGOTTEN_AFTER).map_or(0, |(deals, _)| deals);
-        let waited = (now - *self.uneven_since.get_or_insert(now)) / (1 << deals.min(DOUBLINGS_MAX));
-        let has_paid = is_strained && waited.as_secs_f64() * (gain(&loads) - 1.0) >= MOVE_COST.as_secs_f64();
-        if self.must_wait || waited < PATIENCE && !has_paid {
-            return false;
+        if !is_wanted || self.is_shared {
+            return None;
         }
-        (self.deals, *weights) = (Some((deals + 1, now)), loads);
-        true
+        self.uneven_since = Some((since, cost));
+        let deals = self.deals.filter(|(_, last)| now - *last < DEALS_FORGOTTEN_AFTER).map_or(0, |(deals, _)| deals);
+        let waited = (now - since) / (1 << deals.min(DOUBLINGS_MAX));
+        let has_paid = is_strained && waited.as_secs_f64() * (gain - 1.0) >= MOVE_COST.as_secs_f64();
+        let has_waited = match cost {
+            MoveCost::Low => has_paid || waited >= PATIENCE,
+            MoveCost::Rising => has_paid || waited >= EARLY_PATIENCE,
+            // It takes several such deals to do what one of the others does.
+            MoveCost::High => now - since >= PATIENCE,
+        };
+        if self.must_wait || !has_waited {
+            return None;
+        }
+        let due = if cost == MoveCost::High { one_step(&loads, sizes, &due, least)? } else { due };
+        *weights = if cost == MoveCost::High { due.iter().map(|size| *size as f64).collect() } else { loads };
+        self.deals = Some((deals + 1, now));
+        Some(due)
     }
 
     /// Moves the fewest workers that give each team its `due`. They go in runs, so that a machine serves few teams.
@@ -226,15 +297,31 @@ fn highest(loads: &[f64], sizes: &[usize]) -> f64 {
     loads.iter().zip(sizes).map(|(load, size)| load / (*size).max(1) as f64).fold(0.0, f64::max)
 }
 
+/// The sizes after the team that can best spare them has given the `taker` so many workers.
+fn from_one_donor(loads: &[f64], sizes: &[usize], least: usize, taker: usize, count: usize) -> Option<Vec<usize>> {
+    let donors = (0..sizes.len()).filter(|&team| team != taker && sizes[team] >= count + least.max(1));
+    let load_after = |team: &usize| loads[*team] / (sizes[*team] - count) as f64;
+    let (donor, mut after) = (donors.min_by(|a, b| load_after(a).total_cmp(&load_after(b)))?, sizes.to_vec());
+    after[donor] -= count;
+    after[taker] += count;
+    Some(after)
+}
+
+/// The sizes after one team has helped the busiest towards its `due`, and has stayed clearly better off than that was.
+fn one_step(loads: &[f64], sizes: &[usize], due: &[usize], least: usize) -> Option<Vec<usize>> {
+    let taker = neediest(0..sizes.len(), loads, sizes)?;
+    let most = due[taker].saturating_sub(sizes[taker]).min(sizes[taker].div_ceil(COSTLY_STEP_PARTS));
+    let bearable = highest(loads, sizes) / STRAINED_GAIN_MIN;
+    let is_bearable = |after: &Vec<usize>| {
+        (0..sizes.len()).all(|team| after[team] >= sizes[team] || loads[team] <= bearable * after[team] as f64)
+    };
+    (1..=most).rev().find_map(|count| from_one_donor(loads, sizes, least, taker, count).filter(is_bearable))
+}
+
 /// A member stays where it is. In a split it is a member of the first team too, which it is about to leave.
-fn first_home(worker: &Name, teams: &[Demand], weights: &[f64], sizes: &[usize], least: usize) -> usize {
-    let among =
-        |may_take: &dyn Fn(usize) -> bool| neediest((0..teams.len()).filter(|team| may_take(*team)), weights, sizes);
-    among(&|team| team > 0 && teams[team].members.contains(worker))
-        .or(teams[0].members.contains(worker).then_some(0))
-        .or_else(|| among(&|team| sizes[team] < least))
-        .or_else(|| among(&|_| true))
-        .expect("a pool has a team")
+fn present_team(worker: &Name, teams: &[Demand], weights: &[f64], sizes: &[usize]) -> Option<usize> {
+    let is_member = |team: &usize| teams[*team].members.contains(worker);
+    neediest((1..teams.len()).filter(is_member), weights, sizes).or(Some(0).filter(is_member))
 }
 
 #[cfg(test)]
@@ -318,6 +405,41 @@ mod tests {
         assert_eq!(seconds_until_deal([6.0, 9.0, 5.0], false), Some(3));
         assert_eq!(seconds_until_deal([6.0, 11.0, 5.5], false), None);
         assert_eq!(seconds_until_deal([12.0, 3.0, 3.0], true), None);
+    }
+
+    #[test]
+    fn a_costly_deal_waits_for_a_need_and_takes_from_one_team() {
+        let mut bench = Bench::new();
+        bench.dealer.move_cost = MoveCost::High;
+        bench.load([3.0, 1.0, 1.0]);
+        assert_eq!(bench.run(100), 0);
+        bench.load([4.5, 1.0, 1.0]);
+        assert_eq!((bench.run(100), bench.sizes()), (2, vec![8, 10, 6]));
+    }
+
+    #[test]
+    fn a_load_that_has_just_begun_gets_its_workers_before_they_are_needed() {
+        let mut bench = Bench::new();
+        (bench.dealer.move_cost, bench.dealer.must_wait) = (MoveCost::Rising, true);
+        bench.load([3.0, 1.5, 1.5]);
+        assert_eq!(bench.run(3), 0);
+        (bench.dealer.move_cost, bench.dealer.must_wait) = (MoveCost::High, false);
+        assert_eq!((bench.run(1), bench.sizes()), (6, vec![12, 6, 6]));
+    }
+
+    #[test]
+    fn workers_that_come_together_are_dealt_in_runs_although_they_were_unfit_at_first() {
+        let mut bench = Bench::new();
+        let hand = |number| Hand { name: format!("w{number}").into(), machine: "".into(), is_fit: false };
+        bench.hands.extend((24..48).map(hand));
+        bench.run(1);
+        bench.hands.iter_mut().for_each(|hand| hand.is_fit = true);
+        bench.run(1);
+        assert_eq!(bench.sizes(), [12, 24, 12]);
+        assert_eq!(
+            bench.hands[24..].chunk_by(|a, b| bench.dealer.home(&a.name) == bench.dealer.home(&b.name)).count(),
+            3
+        );
     }
 
     #[test]

@@ -37,11 +37,12 @@ use tokio::time::Instant;
 pub use assign::assignment;
 pub use dealer::{Dealer, Demand, Hand};
 pub use failure::RECONNECT_GRACE;
+pub use moving::{MoveCost, Turn};
 pub use parts::RunOrders;
 pub use roster::{Deal, Known, Roster, Sharers};
 pub use sides::Sides;
 pub use target::{Target, machines};
-pub use twinning::{BUSY_MAX, Change, MEMORY_MAX, Outlook, Twinning, busy_on_fewer};
+pub use twinning::{BUSY_MAX, Change, Outlook, Twinning, busy_on_fewer};
 
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
@@ -83,6 +84,9 @@ const SUSPECT_SHARE: f32 = 0.4;
 
 /// A move whose vnodes are preloaded waits this long at most for the other twin to be able to hide its pause.
 const COVER_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// A move or a recovery that takes longer than this no longer keeps the moves of other replicas waiting.
+const TURN_MAX: Duration = Duration::from_secs(90);
 
 /// What a replica knows of the other twin of its team.
 #[derive(Clone, Copy)]
@@ -134,6 +138,7 @@ pub struct Steering {
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
     pub twin: Option<OtherTwin>,
+    pub turn: Turn,
 }
 
 impl Steering {
@@ -160,6 +165,7 @@ impl Steering {
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
             twin: None,
+            turn: Turn::Go,
         }
     }
 
@@ -171,6 +177,21 @@ impl Steering {
     pub fn is_changing_members(&self) -> bool {
         let changes_members = |catch_up: &CatchUp| catch_up.rebalances.iter().any(|it| it.cause != Cause::Skew);
         self.unbalanced.is_some() || self.catch_up.as_ref().is_some_and(changes_members)
+    }
+
+    /// Whether it has begun a generation without preloading, and has not caught up since.
+    pub fn is_reloading(&self, now: Instant) -> bool {
+        self.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure && now - catch_up.began < TURN_MAX)
+    }
+
+    /// Whether it is making a planned move, or catching up after one.
+    pub fn is_using_turn(&self, now: Instant) -> bool {
+        let catching_up = self.catch_up.as_ref().filter(|it| !it.after_failure).map(|it| it.began);
+        self.moving.as_ref().map(|it| it.began).or(catching_up).is_some_and(|began| now - began < TURN_MAX)
+    }
+
+    pub fn wants_turn(&self) -> bool {
+        self.unbalanced.is_some() && self.moving.is_none()
     }
 
     /// Whether a member is gone or suspected to be, or the team has not caught up since one was given up.
@@ -276,6 +297,7 @@ impl Steering {
                             records.extend(self.finish_catch_up(now));
                         } else if records.is_empty() {
                             let may_pause = self.is_store_calm(now, ledger)
+                                && self.turn == Turn::Go
                                 && self.twin.is_none_or(|twin| !twin.is_moving && !twin.needs_cover)
                                 && (self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
                             let far = if ledger.id.team.is_fork() { LATE } else { FAR_BEHIND };
@@ -370,11 +392,18 @@ impl Steering {
             is_stuck
                 || !moving.target.is_possible(now, &self.roster)
                 || moving.last_epoch.is_none() && must_yield(&moving.target)
+                || moving.sheds_wanted_worker(wanted)
                 || moving.lacks_replacement(ledger.members, wanted)
                 || moving.has_unwanted_joiner(&self.roster, ledger.members, wanted)
         };
         if self.moving.take_if(is_off).is_some() {
             self.keep_preloads_of_joiners(now, ledger);
+        }
+        let can_wait =
+            |moving: &mut Move| moving.last_epoch.is_none() && !moving.steps_back && moving.target.can_wait();
+        if self.turn == Turn::GiveWay && self.moving.take_if(can_wait).is_some() {
+            tracing::info!(team = %ledger.id, "putting a move off for a recovery");
+            self.choose_preloads(ledger);
         }
         let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
@@ -444,10 +473,16 @@ impl Steering {
             Some(CatchUp { after_failure: true, .. }) => have_loaded() && (only_joiners_load || has_slow_member()),
             Some(_) => has_slow_member(),
         };
+        let must_go = |member: &Identity| {
+            let is_only_transferred = |known: &Known| !known.progress.draining && !self.roster.is_dealt(known);
+            !wanted.contains(member) && !self.roster.process(member).is_some_and(is_only_transferred)
+        };
+        let may_begin =
+            may_begin && (self.turn == Turn::Go || has_slow_member() || ledger.members.workers.iter().any(must_go));
         if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,
-                _ if self.roster.is_dealt(known) => Cause::Slow,
+                _ if self.roster.is_dealt(known) || known.speed.is_slow() => Cause::Slow,
                 _ => Cause::Team,
             };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);

@@ -21,6 +21,26 @@ const JOINER_STORE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Or for this long, while a member is waiting to go.
 const URGENT_STORE_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// What moves cost a cluster, by the size of its state.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum MoveCost {
+    #[default]
+    Low,
+    /// A load has just begun, so a move costs far less now than it soon will.
+    Rising,
+    High,
+}
+
+/// What a replica may do about a move that [can wait](Target::can_wait).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Turn {
+    Go,
+    /// It begins none.
+    Wait,
+    /// It also calls off the one that it has begun.
+    GiveWay,
+}
+
 pub struct Move {
     pub target: Target,
     pub began: Instant,
@@ -86,6 +106,12 @@ impl Move {
         let mut doubtful = self.target.workers().iter().filter(is_doubtful);
         self.last_epoch.is_none()
             && doubtful.any(|worker| !members.workers.contains(worker) && !wanted().contains(worker))
+    }
+
+    /// Whether a worker that it would put out for being slow is well again, before the handover has begun.
+    pub fn sheds_wanted_worker(&self, wanted: impl Fn() -> Vec<Identity>) -> bool {
+        let is_wanted = |name: &Name| wanted().iter().any(|worker| worker.name == *name);
+        self.last_epoch.is_none() && self.target.slow_workers().any(is_wanted)
     }
 
     /// A failure has ended the generation, and left these `survivors`. All step back anyway, so joiners that have loaded their

@@ -9,7 +9,7 @@ use freshet_protocol::trace::{LOADS_INTERVAL, VnodeLoad};
 use freshet_protocol::{Rank, VNODES};
 use tokio::time::Instant;
 
-use super::Roster;
+use super::{MoveCost, Roster};
 use crate::Config;
 use crate::log::Members;
 
@@ -24,6 +24,8 @@ const MOVES_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 /// Time is evened out only if some worker is this busy, and state only if some worker has this much.
 const BUSY_MIN: f64 = 0.5;
 const STATE_BYTES_MIN: u64 = 256 * 1024 * 1024;
+/// Where moves are costly, it must be this busy, or have state for half of its memory.
+const COSTLY_BUSY_MIN: f64 = 0.8;
 /// In a team that spills, nothing is measured for this many windows after a change of placement. The vnodes that moved
 /// are slow until their keys are cached again, and moving them once more would only make others slow.
 const WARM_UP_WINDOWS: u32 = 5;
@@ -47,7 +49,7 @@ impl Window {
     /// In threads and bytes. What a worker does for no vnode, such as reading input, is dealt out evenly
     /// among its vnodes, up to what every worker does for each. The rest follows their own times, since it is the later
     /// processing of what they have put out.
-    fn costs(&self, members: &Members) -> Vec<Cost> {
+    fn costs(&self, members: &Members, move_cost: MoveCost) -> Vec<Cost> {
         let own_time = |vnode: usize| {
             let (time, reports, _) = self.vnodes[vnode];
             time.div_duration_f64(LOADS_INTERVAL * reports.max(1))
@@ -59,8 +61,10 @@ impl Window {
             sums[owner.index()] = (count + 1.0, time + own_time(vnode), self.vnodes[vnode].2.saturating_add(state));
         }
         let busy = |rank: usize| self.busy[rank] / f64::from(self.samples);
-        let time_matters = (0..sums.len()).any(|rank| busy(rank) > BUSY_MIN);
-        let state_matters = sums.iter().any(|&(_, _, state)| state > STATE_BYTES_MIN);
+        let is_cheap = move_cost == MoveCost::Low;
+        let time_matters = (0..sums.len()).any(|rank| busy(rank) > if is_cheap { BUSY_MIN } else { COSTLY_BUSY_MIN });
+        let state_matters = (sums.iter().zip(&members.workers))
+            .any(|(&(_, _, state), worker)| state > STATE_BYTES_MIN && (is_cheap || state > worker.memory_budget / 2));
         let total = |rank: usize| busy(rank) * f64::from(members.workers[rank].threads);
         let overhead = |rank: usize| (total(rank) - sums[rank].1).max(0.0) / sums[rank].0;
         let common = (0..sums.len()).filter(|&rank| sums[rank].0 > 0.0).map(overhead).fold(f64::INFINITY, f64::min);
@@ -87,6 +91,7 @@ pub struct Skew {
     moves: Option<(u32, Instant)>,
     /// When the present generation began.
     placed: Instant,
+    pub move_cost: MoveCost,
 }
 
 impl Skew {
@@ -97,6 +102,7 @@ impl Skew {
             streaks: Vec::new(),
             moves: None,
             placed: now,
+            move_cost: MoveCost::Low,
         }
     }
 
@@ -144,7 +150,7 @@ impl Skew {
             return None;
         }
 
-        let costs = window.costs(members);
+        let costs = window.costs(members, self.move_cost);
         let vnodes = window.vnodes.iter().map(|&(_, _, state_bytes)| (Duration::ZERO, 0, state_bytes)).collect();
         *window = Window { vnodes, ..Window::new(now) };
         let threads: Vec<u16> = members.workers.iter().map(|worker| worker.threads.max(1)).collect();
@@ -182,7 +188,7 @@ mod tests {
         let members = Members { workers: (0..3).map(worker).collect(), owners: owners.into(), ..Members::default() };
         let mut window = Window { samples: 1, busy: vec![0.9, 0.02, 0.02], ..Window::new(Instant::now()) };
         window.vnodes[30] = (LOADS_INTERVAL / 100, 1, 0);
-        let relief = relieve(&members.owners, &window.costs(&members), &[1; 3]);
+        let relief = relieve(&members.owners, &window.costs(&members, MoveCost::Low), &[1; 3]);
         assert!(relief.is_none(), "no move helps");
     }
 }

@@ -186,8 +186,18 @@ impl Target {
         processes(&members.workers) == processes(wanted)
     }
 
+    /// Those that it puts out.
+    pub fn slow_workers(&self) -> impl Iterator<Item = &Name> {
+        self.changes.iter().filter(|(cause, _)| *cause == Cause::Slow).map(|(_, name)| name)
+    }
+
     pub fn sheds_slow_worker(&self) -> bool {
-        self.changes.iter().any(|(cause, _)| *cause == Cause::Slow)
+        self.slow_workers().next().is_some()
+    }
+
+    /// Whether no member has to go for being slow or for leaving.
+    pub fn can_wait(&self) -> bool {
+        !self.changes.iter().any(|(cause, _)| matches!(cause, Cause::Slow | Cause::Leave | Cause::Crash))
     }
 
     /// Whether all its workers are still there.

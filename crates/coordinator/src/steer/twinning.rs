@@ -15,7 +15,7 @@ const RETRY_SHARE: f64 = 0.8;
 const LIGHT: f64 = 0.4;
 /// Twins are made while the state takes less than the first share of each replica's memory, and end above the second.
 const MEMORY_FOR_TWINS: f64 = 0.3;
-pub const MEMORY_MAX: f64 = 0.7;
+const MEMORY_MAX: f64 = 0.7;
 /// There must have been room for this long. The time doubles whenever twins have ended soon after they were made.
 const PATIENCE: Duration = Duration::from_secs(4);
 const DOUBLINGS_MAX: u32 = 7;
@@ -25,6 +25,8 @@ const STRAIN_MIN: Duration = Duration::from_secs(2);
 const STRAIN_MAX: Duration = Duration::from_secs(20);
 /// The margin lets them work off the input of an outage of this length, at their usual load.
 const OUTAGE: Duration = Duration::from_secs(8);
+/// They also end once they have been late for this much longer than they were not, whatever the cause.
+const LATENESS_MAX: Duration = Duration::from_secs(120);
 /// The usual load is averaged over about this long.
 const USUAL_SMOOTHING: Duration = Duration::from_secs(10);
 /// Twins outlast a lack of workers by this long, since lost workers often come back.
@@ -45,6 +47,10 @@ pub struct Outlook {
     pub busiest: f64,
     /// The highest share of a replica's memory that its state takes.
     pub memory: f64,
+    /// Some team has no replica that is fresh.
+    pub is_late: bool,
+    /// Some replica is. Ending the twins would not help it, and would add many moves to its own.
+    pub is_recovering: bool,
     /// Workers are changing teams for the load, or are about to.
     pub is_dealing: bool,
     /// Some twin has long been behind the other.
@@ -81,7 +87,8 @@ pub struct Twinning {
     /// Its average before the present strain.
     usually_busy: f64,
     strain: Duration,
-    /// Workers have changed teams during that strain, so it may only be the backlog from before they did.
+    lateness: Duration,
+    /// Workers have changed teams during the strain, so it may only be the backlog from before they did.
     was_misdealt: bool,
     reviewed: Instant,
 }
@@ -100,6 +107,7 @@ impl Twinning {
             // A new leader does not know the usual load, and begins with the backlog of its election.
             usually_busy: if has_twins { BUSY_MAX } else { 0.0 },
             strain: Duration::ZERO,
+            lateness: Duration::ZERO,
             was_misdealt: false,
             reviewed: now,
         }
@@ -139,10 +147,14 @@ impl Twinning {
 
     fn note_strain(&mut self, now: Instant, pool: Outlook) {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
-        self.strain = match pool.busiest > BUSY_MAX && self.has_twins() {
-            true => self.strain + elapsed,
-            false => self.strain.saturating_sub(elapsed),
+        let has_twins = self.has_twins();
+        let tally = |sum: Duration, holds: bool| match holds && !pool.is_recovering {
+            _ if !has_twins => Duration::ZERO,
+            true => sum + elapsed,
+            false => sum.saturating_sub(elapsed),
         };
+        self.strain = tally(self.strain, pool.busiest > BUSY_MAX);
+        self.lateness = tally(self.lateness, pool.is_late);
         self.was_misdealt = pool.is_dealing || self.was_misdealt && !self.strain.is_zero();
         if self.strain.is_zero() {
             let weight = elapsed.div_duration_f64(USUAL_SMOOTHING).min(1.0);
@@ -159,8 +171,11 @@ impl Twinning {
     fn find_obstacle(&self, now: Instant, pool: Outlook) -> Option<&'static str> {
         let has_twins = self.has_twins();
         let is_small = self.shrunk_since.is_some_and(|since| !has_twins || now - since >= SHRUNK_PATIENCE);
-        let is_busy =
-            if has_twins { self.strain >= self.bearable_strain() } else { pool.busiest > self.busy_for_twins };
+        let is_busy = if has_twins {
+            self.strain >= self.bearable_strain() || self.lateness >= LATENESS_MAX
+        } else {
+            pool.busiest > self.busy_for_twins || pool.is_late
+        };
         let lacks_memory = pool.memory > if has_twins { MEMORY_MAX } else { MEMORY_FOR_TWINS };
         let obstacles = [
             (self.from_workers.is_none(), "twins are turned off"),
@@ -169,7 +184,7 @@ impl Twinning {
             (pool.is_store_full, "the store refuses checkpoints"),
             (lacks_memory, "the workers lack the memory to hold the state twice"),
             (is_busy, "the load needs over half of the workers"),
-            (pool.has_straggler, "a twin could not keep up"),
+            (pool.has_straggler && !pool.is_recovering, "a twin could not keep up"),
         ];
         obstacles.into_iter().find_map(|(holds, obstacle)| holds.then_some(obstacle))
     }
@@ -237,6 +252,13 @@ mod tests {
         let misdealt = &mut made_at(0.0);
         misdealt.review(misdealt.reviewed + Duration::from_secs(1), Outlook { is_dealing: true, ..at(1.0) });
         assert_eq!(next_change(misdealt, at(1.0)), Some((Change::EndTwins, 18)));
+    }
+
+    #[test]
+    fn no_recovery_ends_twins_and_lateness_alone_only_after_minutes() {
+        let troubled = Outlook { is_recovering: true, has_straggler: true, is_late: true, ..at(2.0) };
+        assert_eq!(next_change(&mut made_at(0.3), troubled), None);
+        assert_eq!(next_change(&mut made_at(0.3), Outlook { is_late: true, ..at(0.6) }), Some((Change::EndTwins, 119)));
     }
 
     #[test]
