@@ -198,7 +198,16 @@ impl Leader {
         let [a, b] = Twin::BOTH.map(|side| hands.iter().filter(|it| it.is_fit && sides.of(&it.name) == side).count());
         let smaller_side = a.min(b);
         let weights = staffing.dealer(Twin::A).weights();
+        // The sides may have unequal memory, and a twin B that has too little is never opened.
+        let roster = &self.crews[&Replica::first(pool)].steering.roster;
+        let [memory_a, memory_b] = Twin::BOTH.map(|side| {
+            let own = hands.iter().filter(|hand| hand.is_fit && sides.of(&hand.name) == side);
+            own.filter_map(|hand| Some(roster.get(&hand.name)?.identity.memory_budget as f64)).sum::<f64>()
+        });
+        let state_bytes: f64 = self.staffed_teams(pool).map(|crew| self.state_bytes(crew)).sum();
+        let side_memory = state_bytes / memory_a.min(memory_b).max(1.0) / if halves.is_some() { 2.0 } else { 1.0 };
         let mut outlook = Outlook {
+            memory: outlook.memory.max(side_memory),
             workers: a + b,
             has_two_sides: smaller_side >= self.staffed_teams(pool).count() && 4 * smaller_side >= a + b,
             busiest: if halves.is_some() { self.forecast(now, &weights, smaller_side) } else { outlook.busiest },

@@ -111,7 +111,7 @@ impl Leader {
     /// The ledger's last entry is this term's first.
     pub fn new(config: Config, now: Instant, ledger: Ledger, nonce: u64) -> Leader {
         let crews = ledger.replicas().map(|it| (it.id.clone(), Crew::new(&config, now, ledger.term, &it))).collect();
-        Leader {
+        let mut leader = Leader {
             term: ledger.term,
             nonce,
             sealer: Sealer::new(&config, now),
@@ -151,7 +151,9 @@ impl Leader {
             standby_problems: BTreeMap::new(),
             outbox: Vec::new(),
             hang_ups: Vec::new(),
-        }
+        };
+        leader.inherit_interval();
+        leader
     }
 
     pub fn ledger(&self) -> &Ledger {

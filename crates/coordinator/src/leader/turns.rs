@@ -89,8 +89,10 @@ impl Leader {
     }
 
     pub(super) fn give_turns(&mut self, now: Instant, elapsed: Duration) {
-        let own = |crew: &Crew| self.members_of(crew).map(|known| known.vitals.state_bytes as f64).sum::<f64>();
-        let bytes = self.crews.values().map(|crew| own(crew) / if self.twin_of(crew).is_some() { 2.0 } else { 1.0 });
+        let bytes = self
+            .crews
+            .values()
+            .map(|crew| self.state_bytes(crew) / if self.twin_of(crew).is_some() { 2.0 } else { 1.0 });
         let (bytes, may_be_new) = (bytes.sum(), now - self.leading_since > HEARING && !self.has_recovery(now));
         self.dealers.bulk.observe(elapsed, bytes, may_be_new);
         let cost = self.move_cost();

@@ -189,8 +189,11 @@ impl Leader {
 
     /// The share of its members' memory that a replica's state takes.
     pub(super) fn memory_share(&self, crew: &Crew) -> f64 {
-        let sum = |bytes: fn(&Known) -> u64| self.members_of(crew).map(|known| bytes(known) as f64).sum::<f64>();
-        sum(|known| known.vitals.state_bytes) / sum(|known| known.identity.memory_budget).max(1.0)
+        self.state_bytes(crew) / self.members_of(crew).map(|it| it.identity.memory_budget as f64).sum::<f64>().max(1.0)
+    }
+
+    pub(super) fn state_bytes(&self, crew: &Crew) -> f64 {
+        self.members_of(crew).map(|known| known.vitals.state_bytes as f64).sum()
     }
 
     /// All of a pool's outlook that does not depend on how its workers are dealt out.

@@ -34,7 +34,7 @@ pub struct Crew {
     pub admission: Admission,
     pub steering: Steering,
     pub tracer: Tracer,
-    pacing: Pacing,
+    pub pacing: Pacing,
     /// As [`Config::step_fuel`].
     step_fuel: Option<Fuel>,
     pub sizing: Sizing,

@@ -63,6 +63,8 @@ pub struct Pacing {
     /// The periods until the next trial, and how many follow the next one that fails.
     resting: u32,
     next_rest: u32,
+    /// The teams of the default pool get the same epochs, so only one of them tries other intervals.
+    pub is_leading: bool,
 }
 
 impl Pacing {
@@ -76,11 +78,18 @@ impl Pacing {
             trial: None,
             resting: 0,
             next_rest: 1,
+            is_leading: false,
         }
     }
 
     pub fn interval(&self) -> Duration {
         self.interval
+    }
+
+    /// Takes the interval that another team, or an earlier leader, has chosen.
+    pub fn follow(&mut self, interval: Duration) {
+        self.interval = interval.clamp(self.shortest, self.longest);
+        (self.period, self.trial, self.is_leading) = Default::default();
     }
 
     /// `activity` is `None` during a recovery or a handover, which says nothing about what rows cost.
