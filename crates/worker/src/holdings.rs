@@ -23,6 +23,7 @@ struct Held {
 }
 
 /// What it takes to bring one vnode to a checkpoint.
+#[derive(Clone, PartialEq)]
 pub struct Lack {
     pub vnode: Vnode,
     pub chain: Chain,

@@ -1,10 +1,10 @@
 //! Brings vnodes to a checkpoint, reading only the sections that the engine lacks. It serves a recovery, the end of a
 //! move, and preloaded vnodes alike.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 use freshet_protocol::control::Sources;
 use freshet_protocol::engine::{Engine, Halt, Load};
@@ -56,6 +56,8 @@ pub struct Loader {
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
     unread: VecDeque<Lack>,
     reading: SelectAll<BoxStream<'static, Result<Read, StoreError>>>,
+    /// What is wanted of `reading`. Anything else that it yields is dropped.
+    awaited: BTreeMap<Vnode, Lack>,
     read: VecDeque<Read>,
     /// About the size of the sections that are being read, or wait for the engine.
     pending_bytes: u64,
@@ -105,6 +107,7 @@ impl Loader {
             chains,
             unread,
             reading,
+            awaited: BTreeMap::new(),
             read,
             pending_bytes: 0,
             new_runs: Vec::new(),
@@ -120,20 +123,19 @@ impl Loader {
         Loader { staying, ..Loader::new(store, &preloads, holdings, memory_budget) }
     }
 
+    /// Turns to a new generation's vnodes, and goes on with the reads that those need too.
+    pub fn redirect(self, sources: &Sources, holdings: &Holdings) -> Loader {
+        let Loader { checkpoint, store, group_bytes, answered, reading, awaited, read, .. } = self;
+        let new = Loader { group_bytes, ..Loader::new(store, sources, holdings, 0) };
+        // The objects of an earlier checkpoint may be collected at any time.
+        if checkpoint == sources.step { Loader { answered, reading, awaited, read, ..new } } else { new }
+    }
+
     /// Ready whenever it has got further. After an error it must be dropped.
     pub fn poll_progress(&mut self, cx: &mut Context<'_>, holdings: &Holdings) -> Poll<Result<(), StoreError>> {
-        if let Some(chains) = &mut self.chains {
-            let chains = ready!(chains.poll_unpin(cx))?;
-            self.unread =
-                chains.into_iter().map(|(vnode, chain)| holdings.lack(vnode, chain, self.checkpoint)).collect();
-            self.new_runs = self
-                .unread
-                .iter()
-                .filter(|lack| lack.have.is_none())
-                .flat_map(|lack| &lack.chain.runs)
-                .copied()
-                .collect();
+        if let Some(Poll::Ready(chains)) = self.chains.as_mut().map(|chains| chains.poll_unpin(cx)) {
             self.chains = None;
+            self.plan(chains?.into_iter().map(|(vnode, chain)| holdings.lack(vnode, chain, self.checkpoint)).collect());
             return Poll::Ready(Ok(()));
         }
         // A group is a little larger than `group_bytes`.
@@ -144,13 +146,36 @@ impl Loader {
                 group.push(lack);
             }
             self.pending_bytes += bytes;
+            self.awaited.extend(group.iter().map(|lack| (lack.vnode, lack.clone())));
             self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.answered)));
         }
-        let before = (self.read.len(), self.reading.len());
+        let mut progress = Poll::Pending;
         while let Poll::Ready(Some(read)) = self.reading.poll_next_unpin(cx) {
-            self.read.push_back(read?);
+            let read = read?;
+            if self.awaited.get(&read.lack.vnode) == Some(&read.lack) {
+                self.awaited.remove(&read.lack.vnode);
+                self.read.push_back(read);
+            }
+            progress = Poll::Ready(Ok(()));
         }
-        if (self.read.len(), self.reading.len()) == before { Poll::Pending } else { Poll::Ready(Ok(())) }
+        progress
+    }
+
+    /// Of what was begun before [`Loader::redirect`], it keeps only what makes up for exactly one of these lacks.
+    fn plan(&mut self, lacks: Vec<Lack>) {
+        let new = lacks.iter().filter(|lack| lack.have.is_none());
+        self.new_runs = new.flat_map(|lack| &lack.chain.runs).copied().collect();
+        let by_vnode = BTreeMap::from_iter(lacks.iter().map(|lack| (lack.vnode, lack)));
+        let is_wanted = |lack: &Lack| by_vnode.get(&lack.vnode) == Some(&lack);
+        self.awaited.retain(|_, lack| is_wanted(lack));
+        self.read.retain(|read| is_wanted(&read.lack));
+        if self.awaited.is_empty() {
+            self.reading.clear();
+        }
+        let begun = self.awaited.values().chain(self.read.iter().map(|read| &read.lack));
+        self.pending_bytes = begun.clone().map(Lack::missing_bytes).sum();
+        let begun = BTreeSet::from_iter(begun.map(|lack| lack.vnode));
+        self.unread = lacks.into_iter().filter(|lack| !begun.contains(&lack.vnode)).collect();
     }
 
     /// Vnodes for one job, of about so many bytes. From now on they count as loaded, or as dismissed, so the job must be
@@ -160,6 +185,10 @@ impl Loader {
             let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new() };
             let loads = holdings.dismiss_preloads(&staying).into_iter().map(empty).collect();
             return Some(Parcel { loads, bytes: 0 });
+        }
+        // Until the chains have come, it is not known which of an earlier generation's reads are still right.
+        if self.chains.is_some() {
+            return None;
         }
         let mut parcel = Parcel::default();
         while let Some(Read { lack, load, stored_bytes }) = self.read.pop_front_if(|_| parcel.bytes < bytes_max) {
@@ -185,7 +214,7 @@ impl Loader {
     }
 
     fn has_read_all(&self) -> bool {
-        self.chains.is_none() && self.unread.is_empty() && self.reading.is_empty()
+        self.chains.is_none() && self.unread.is_empty() && self.awaited.is_empty()
     }
 }
 

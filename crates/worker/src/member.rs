@@ -165,6 +165,12 @@ impl Member {
         matches!(self.phase, Phase::Running)
     }
 
+    /// Its vnodes are loaded. Only from now on does it wait for the input that it has been reading ahead.
+    pub fn begin_running(&mut self, now: Instant) {
+        self.phase = Phase::Running;
+        self.reading.values_mut().for_each(|began| *began = now.max(*began));
+    }
+
     /// Vnodes may be read before this, but not given to the engine.
     pub fn engine_has_catalog(&self) -> bool {
         matches!(self.phase, Phase::Loading | Phase::Running)

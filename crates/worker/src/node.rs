@@ -412,7 +412,12 @@ impl Worker {
         self.compute.note_waiting(!is_idle && pace.busy < WAITING_BUSY);
         self.housekeeping.at_heartbeat(now, is_at_ease, is_idle, &mut self.chores);
         self.note_cache();
-        let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
+        // Input that is read ahead queues behind the member's own vnodes, and nothing waits for it until they have come.
+        let stuck = self
+            .member
+            .as_ref()
+            .filter(|member| member.is_running())
+            .and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
         let is_in_same_epoch = std::mem::replace(&mut self.done_at_heartbeat, self.progress.done) == self.progress.done;
         Vitals {

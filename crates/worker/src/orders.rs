@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::jobs::Chore;
 use crate::loader::Loader;
-use crate::member::{Member, Phase};
+use crate::member::Member;
 use crate::node::Worker;
 
 impl Worker {
@@ -91,7 +91,9 @@ impl Worker {
         self.early = later;
         due.into_iter().for_each(|envelope| member.receive(envelope));
         self.generation = generation;
+        let loader = self.loader.take().map(|loader| loader.redirect(&member.assignment.checkpoint, &self.holdings));
         self.replace_member(Some(member));
+        self.loader = loader;
     }
 
     fn rest(&mut self) {
@@ -136,7 +138,7 @@ impl Worker {
                 (None, Some(member)) => {
                     tracing::info!(took = ?member.began.elapsed(), "stepped back and loaded");
                     self.timeline.note(Activity::Restore, member.began);
-                    member.phase = Phase::Running;
+                    member.begin_running(Instant::now());
                 }
                 (None, None) => unreachable!("only a member loads vnodes of its own"),
             }

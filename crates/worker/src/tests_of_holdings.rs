@@ -239,3 +239,21 @@ async fn an_owned_vnode_is_not_loaded_as_a_preload() {
     let holdings = &bench.worker.holdings;
     assert!(holdings.is_at(Vnode(0), CHECKPOINT.into()) && holdings.is_at(Vnode(1), CHECKPOINT.next().into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_generation_takes_over_the_reads_that_it_needs_and_no_others() {
+    let mut bench = Bench::new().await;
+    bench.start(&SAVED[..3], &SAVED[..3]);
+    bench.advance();
+    bench.hear_from_store().await;
+    let reads = bench.worker.store.usage().store_reads;
+    bench.start(&SAVED[..2], &SAVED[..2]);
+    for _ in 0..20 {
+        bench.finish_job();
+        bench.advance();
+        bench.hear_from_store().await;
+    }
+    assert!(bench.is_running());
+    assert_eq!(bench.engine.0, [Vnode(0), Vnode(1), Vnode::SHARED].into());
+    assert_eq!(bench.worker.store.usage().store_reads, reads + 1, "only the index is read again");
+}

@@ -60,6 +60,7 @@ pub struct Leader {
     /// The teams that a worker has called for, and that the next entry is to open.
     unopened: BTreeSet<Replica>,
     dealers: dealing::Dealers,
+    congestion: crate::steer::Congestion,
     twin_closures: BTreeMap<TeamId, twins::Closure>,
     pub door: door::Door,
     gateways: BTreeSet<Peer>,
@@ -122,6 +123,7 @@ impl Leader {
             ledger,
             config,
             dealers: Default::default(),
+            congestion: Default::default(),
             twin_closures: BTreeMap::new(),
             door: door::Door::default(),
             gateways: BTreeSet::new(),

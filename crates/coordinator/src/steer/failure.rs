@@ -10,7 +10,6 @@ use freshet_protocol::{Generation, Name, Rank};
 use tokio::time::Instant;
 
 use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
-use super::target::machines;
 use super::warden::{Stall, Stops, Warden};
 use super::{Known, Roster, Sharers};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
@@ -96,7 +95,7 @@ pub struct DelayedLeave {
 pub struct Doctor {
     leading_since: Instant,
     case: Case,
-    store_waits: StoreWaits,
+    pub store_waits: StoreWaits,
     suspects: BTreeMap<Name, Instant>,
     /// Each time that a worker lately could not reach a peer, or be reached by one.
     quarrels: Vec<(Name, Instant)>,
@@ -157,6 +156,7 @@ impl Doctor {
         }
         let faults = roster.progress(members).zip(0..).filter_map(|(it, rank)| Some((Rank(rank), it?.fault.clone()?)));
         let faults: Vec<(Rank, Fault)> = faults.collect();
+        self.store_waits.is_loading = roster.progress(members).any(|it| it.is_none_or(|it| it.done.is_none()));
         let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
         storeless.extend(self.misreader(now, roster, members));
         let hung = self.hung_members(now, roster, members);
@@ -169,7 +169,7 @@ impl Doctor {
             && stops.is_empty()
         {
             (self.case.ailing_since, self.case.losses, self.shortage) = (None, None, None);
-            if roster.progress(members).all(|progress| progress.is_some_and(|progress| progress.done.is_some())) {
+            if !self.store_waits.is_loading {
                 let known = members.workers.iter().filter_map(|worker| roster.process(worker));
                 let reported_bytes: u64 = known.map(|known| known.vitals.essential_bytes).sum();
                 // The first reports of successors leave out what they have inherited. If those were believed, each of several
@@ -454,12 +454,7 @@ fn budget(workers: &[Identity]) -> u64 {
 }
 
 fn store_waits<'a>(roster: &Roster, members: &'a Members) -> Vec<Wait<'a>> {
-    let wait = |(worker, machine): (&Identity, _)| {
-        let waits = roster.process(worker).map(|known| [known.vitals.store_wait_ms, known.vitals.store_silence_ms]);
-        let [waited, silence] = waits.unwrap_or_default().map(|millis| Duration::from_millis(millis.into()));
-        Wait { incarnation: worker.incarnation, machine, waited, silence }
-    };
-    members.workers.iter().zip(machines(&members.workers)).map(wait).collect()
+    members.workers.iter().map(|worker| Wait::of(worker, roster.process(worker).map(|known| &known.vitals))).collect()
 }
 
 fn ranks(members: &Members) -> impl Iterator<Item = (Rank, &Identity)> {

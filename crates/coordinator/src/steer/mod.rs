@@ -41,6 +41,7 @@ pub use moving::{MoveCost, Turn};
 pub use parts::RunOrders;
 pub use roster::{Deal, Known, Roster, Sharers};
 pub use sides::Sides;
+pub use storeless::{Congestion, Wait};
 pub use target::{Target, machines};
 pub use twinning::{BUSY_MAX, Change, Outlook, Twinning, busy_on_fewer};
 
@@ -226,6 +227,11 @@ impl Steering {
             let why = self.roster.process(worker)?.vitals.store_refusal.as_ref()?;
             Some(format!("store: {} can't write checkpoints: {why}", worker.name))
         })
+    }
+
+    /// Takes what [`Congestion::review`] has found.
+    pub fn note_congestion(&mut self, is_congested: bool) {
+        self.doctor.store_waits.is_congested = is_congested;
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.

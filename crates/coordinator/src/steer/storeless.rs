@@ -1,12 +1,14 @@
 //! Tells a member whose own path to the store is bad from a store that is slow for everyone, and from one hiccup.
 //!
 //! A batch can be held up by several waits in a row, so waits that are each tolerable are added up. And putting a
-//! member out makes more reads, so when the store may merely be overloaded, the patience is far longer.
+//! member out makes more reads, so when the store may merely be overloaded, the patience is far longer. All teams
+//! share the store, so one team's recovery or move can be why another's member waits: see [`Congestion`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::Rank;
+use freshet_protocol::control::{Identity, Vitals};
 use tokio::time::Instant;
 
 /// A worker that the store has kept waiting this long, while it serves most others, is cut off from it.
@@ -31,14 +33,39 @@ const DOUBTFUL_WAIT_MAX: Duration = Duration::from_secs(15);
 const MACHINES_PER_BAD_PATH: usize = 16;
 /// When more machines than this have lately been served late, the store is slow, whoever is waiting for it now.
 const LATE_MACHINES_MAX: usize = 2;
+/// The machines that the store has kept waiting within this time are counted for [`Congestion`].
+const CONGESTED_FOR: Duration = Duration::from_secs(10);
 
-/// A member's present wait for the store.
+/// A worker's present wait for the store.
 pub struct Wait<'a> {
     pub incarnation: u64,
     pub machine: &'a str,
     pub waited: Duration,
     /// For how long none of its reads has been answered.
     pub silence: Duration,
+}
+
+impl<'a> Wait<'a> {
+    pub fn of(worker: &'a Identity, vitals: Option<&Vitals>) -> Wait<'a> {
+        let millis = vitals.map(|vitals| [vitals.store_wait_ms, vitals.store_silence_ms]).unwrap_or_default();
+        let [waited, silence] = millis.map(|millis| Duration::from_millis(millis.into()));
+        let machine = super::machines(std::slice::from_ref(worker))[0];
+        Wait { incarnation: worker.incarnation, machine, waited, silence }
+    }
+}
+
+/// The machines of the whole cluster that the store has lately kept waiting, and when last. Joiners count too.
+#[derive(Default)]
+pub struct Congestion(BTreeMap<String, Instant>);
+
+impl Congestion {
+    /// Whether those are so many that the store itself is slow.
+    pub fn review<'a>(&mut self, now: Instant, waits: impl Iterator<Item = Wait<'a>>) -> bool {
+        self.0.retain(|_, when| now - *when < CONGESTED_FOR);
+        let late = waits.filter(|wait| wait.waited > OVERDUE || wait.silence > SILENCE_MAX / 2);
+        self.0.extend(late.map(|wait| (wait.machine.to_owned(), now)));
+        self.0.len() > LATE_MACHINES_MAX
+    }
 }
 
 /// For how long in all a member has had a request overdue, and when last.
@@ -51,6 +78,10 @@ struct Arrears {
 /// Members are known by their incarnations, since ranks change with the generation.
 #[derive(Default)]
 pub struct StoreWaits {
+    /// As [`Congestion::review`] last found.
+    pub is_congested: bool,
+    /// Some members are loading their vnodes. That delays every read, and putting one out would give them more to load.
+    pub is_loading: bool,
     reviewed: Option<Instant>,
     /// For how long the store has served the leader promptly.
     prompt_for: Duration,
@@ -104,7 +135,8 @@ impl StoreWaits {
         let bad_paths_max = (machines(waits.iter()) / MACHINES_PER_BAD_PATH).max(1);
         // An overloaded store need not keep many waiting at once. It may as well keep one after another waiting.
         let is_widespread = machines(overdue.iter().map(|(_, wait)| *wait)) > bad_paths_max
-            || self.served_late.len() > LATE_MACHINES_MAX;
+            || self.served_late.len() > LATE_MACHINES_MAX
+            || self.is_congested;
         let is_cut_off = |&Wait { incarnation, waited, silence, .. }: &Wait| {
             let on_probation = self.put_out.contains_key(&incarnation);
             if is_widespread || self.doubted.is_some() && !on_probation {
@@ -113,8 +145,8 @@ impl StoreWaits {
             // Shorter waits count only against a member that is alone in having them.
             let allowed = if on_probation { ARREARS_MAX / 4 } else { ARREARS_MAX };
             let is_unanswered = silence.min(self.prompt_for) > SILENCE_MAX;
-            waited > STORE_WAIT_MAX
-                || self.arrears.len() == 1 && (is_unanswered || self.arrears[&incarnation].total > allowed)
+            let stands_out = self.arrears.len() == 1 && (!self.is_loading || on_probation);
+            waited > STORE_WAIT_MAX || stands_out && (is_unanswered || self.arrears[&incarnation].total > allowed)
         };
         let cut_off: Vec<Rank> = overdue.iter().filter(|(_, wait)| is_cut_off(wait)).map(|(rank, _)| *rank).collect();
         for rank in &cut_off {
@@ -169,19 +201,40 @@ mod tests {
         assert!(!blames(&[(1, 1500), (0, 2200), (0, 2200)].repeat(10)));
     }
 
+    /// After how many milliseconds one of four members is put out that gets no answer, with reviews so far apart.
+    fn put_out_after(step: usize, mut judge: StoreWaits) -> u128 {
+        let start = Instant::now();
+        let after = (0..20_000).step_by(step).map(Duration::from_millis).find(|&elapsed| {
+            let wait = |incarnation| {
+                let waited = if incarnation == 0 { elapsed } else { Duration::ZERO };
+                Wait { incarnation, machine: "m", waited, silence: waited }
+            };
+            !judge.review(start + elapsed, &[0, 1, 2, 3].map(wait)).is_empty()
+        });
+        after.unwrap().as_millis()
+    }
+
     #[test]
     fn one_without_any_answer_is_put_out_after_a_second_unless_the_leader_waits_too() {
-        let put_out_after = |step: usize| {
-            let (start, mut judge) = (Instant::now(), StoreWaits::default());
-            (0..5000).step_by(step).map(Duration::from_millis).find(|&elapsed| {
-                let wait = |incarnation| {
-                    let waited = if incarnation == 0 { elapsed } else { Duration::ZERO };
-                    Wait { incarnation, machine: "m", waited, silence: waited }
-                };
-                !judge.review(start + elapsed, &[0, 1, 2, 3].map(wait)).is_empty()
-            })
+        assert_eq!([100, 500].map(|step| put_out_after(step, StoreWaits::default())), [1100, 3500]);
+    }
+
+    #[test]
+    fn it_gets_longer_while_its_team_loads_or_the_store_is_congested() {
+        assert_eq!(put_out_after(100, StoreWaits { is_loading: true, ..StoreWaits::default() }), 3100);
+        assert_eq!(put_out_after(100, StoreWaits { is_congested: true, ..StoreWaits::default() }), 15_100);
+    }
+
+    #[test]
+    fn it_takes_several_machines_to_show_congestion_and_it_passes() {
+        let (start, mut congestion) = (Instant::now(), Congestion::default());
+        let mut review = |seconds, machines: &[&'static str]| {
+            let wait = |&machine| Wait { incarnation: 0, machine, waited: 2 * OVERDUE, silence: Duration::ZERO };
+            congestion.review(start + Duration::from_secs(seconds), machines.iter().map(wait))
         };
-        assert_eq!([100, 500].map(|step| put_out_after(step).unwrap().as_millis()), [1100, 3500]);
+        assert!(!review(0, &["a"; 6]) && !review(2, &["b"]));
+        assert!(review(4, &["c"]) && review(9, &[]));
+        assert!(!review(11, &["c"]));
     }
 
     /// How many of twelve members are put out, if each on its own machine is served after so many seconds.
