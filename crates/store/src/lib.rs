@@ -13,6 +13,7 @@
 
 mod block;
 mod bookmark;
+mod bulk;
 mod directory;
 mod identity;
 mod listing;
@@ -35,6 +36,7 @@ use rand::{Rng, SeedableRng};
 
 pub use block::Block;
 pub use bookmark::{BOOKMARK, lock_cache_folder};
+pub use bulk::Bulk;
 pub use directory::Room;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;

@@ -10,17 +10,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use freshet_protocol::work::Slice;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, version};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt, PutOptions, PutPayload, PutPayloadMut};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::bulk::Window;
 use crate::directory::Demand;
-use crate::{Block, Store, StoreError};
+use crate::{Block, Bulk, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
 const GAP_BYTES_MAX: u64 = 128 * 1024;
+/// The same for a bulk read from a bucket, where the requests of all readers count against one limit.
+const BULK_GAP_BYTES_MAX: u64 = 512 * 1024;
 /// Keeps a request's unpacking to a few milliseconds, and spreads a large read over several connections.
 const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
 /// One call of [`Store::read`] keeps about this many bytes in flight, but within these numbers of requests. Small ones
@@ -93,7 +98,7 @@ struct Request {
 }
 
 /// Merges extents that lie close together in one object into single ranged reads.
-fn coalesce(extents: &[Extent]) -> Vec<Request> {
+fn coalesce(extents: &[Extent], gap_bytes_max: u64) -> Vec<Request> {
     let mut order: Vec<usize> = (0..extents.len()).collect();
     order.sort_unstable_by_key(|&i| extents[i]);
     let mut requests: Vec<Request> = Vec::new();
@@ -103,7 +108,7 @@ fn coalesce(extents: &[Extent]) -> Vec<Request> {
         match requests.last_mut() {
             Some(last)
                 if last.object == object
-                    && offset.saturating_sub(last.range.end) <= GAP_BYTES_MAX
+                    && offset.saturating_sub(last.range.end) <= gap_bytes_max
                     && end - last.range.start <= REQUEST_BYTES_MAX =>
             {
                 last.range.end = last.range.end.max(end);
@@ -163,40 +168,42 @@ impl Store {
 
     /// Reads, verifies and decompresses the blocks at these extents, and returns them in the same order.
     pub async fn read(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
-        self.read_noting(extents, || ()).await
+        self.read_with(extents, GAP_BYTES_MAX, &Bulk::default(), Block::unpack).await
     }
 
-    /// Like [`Store::read`], but calls `note_reply` whenever a part of the data has arrived. That lets the caller tell
-    /// a large read that is making progress from one that is stuck.
-    pub async fn read_noting(&self, extents: &[Extent], note_reply: impl Fn()) -> Result<Vec<Bytes>, StoreError> {
-        self.read_with(extents, note_reply, Block::unpack).await
+    /// Like [`Store::read`], for blocks in many objects.
+    pub async fn read_bulk(&self, extents: &[Extent], bulk: &Bulk) -> Result<Vec<Bytes>, StoreError> {
+        let gap_bytes_max = if self.is_directory() { GAP_BYTES_MAX } else { BULK_GAP_BYTES_MAX };
+        self.read_with(extents, gap_bytes_max, bulk, Block::unpack).await
     }
 
     /// Reads these byte ranges as they are stored, without verifying them. A range that extends past the end of its
     /// object is cut short.
     pub async fn read_plain(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
-        self.read_with(extents, || (), |stored, _, _| Ok(stored.clone())).await
+        self.read_with(extents, GAP_BYTES_MAX, &Bulk::default(), |stored, _, _| Ok(stored.clone())).await
     }
 
     async fn read_with(
         &self,
         extents: &[Extent],
-        note_reply: impl Fn(),
+        gap_bytes_max: u64,
+        bulk: &Bulk,
         unpack: fn(&Bytes, &str, u64) -> Result<Bytes, &'static str>,
     ) -> Result<Vec<Bytes>, StoreError> {
         let mut blocks = vec![Bytes::new(); extents.len()];
-        let requests = coalesce(extents);
+        let requests = coalesce(extents, gap_bytes_max);
         let largest = requests.iter().map(|request| request.range.end - request.range.start).max().unwrap_or(0);
         let in_flight = (IN_FLIGHT_BYTES / largest.max(1)).clamp(REQUESTS_MIN, REQUESTS_MAX);
-        let mut replies = stream::iter(requests)
-            .map(|request| async move {
-                let path = request.object.to_string();
-                let bytes = self.read_range(&path, request.range.clone()).await?;
-                Ok::<_, StoreError>((request, path, bytes))
-            })
-            .buffer_unordered(in_flight as usize);
-        while let Some((request, path, bytes)) = replies.try_next().await? {
-            note_reply();
+        let mut requests = requests.into_iter().map(|request| async move {
+            let (began, path) = (Instant::now(), request.object.to_string());
+            let bytes = self.read_range(&path, request.range.clone()).await?;
+            Ok::<_, StoreError>((request, path, bytes, began.elapsed()))
+        });
+        let (mut window, mut replies) = (Window::new(bulk, in_flight as usize), FuturesUnordered::new());
+        loop {
+            replies.extend(requests.by_ref().take(window.size().saturating_sub(replies.len())));
+            let Some((request, path, bytes, took)) = replies.try_next().await? else { break };
+            window.note_reply(self.0.reads.has_queued(bytes.len(), took));
             // Blocks share the reply's memory, unless they would keep much more of it alive than they need.
             let is_sparse =
                 request.serves.iter().map(|&i| extents[i].len as usize).sum::<usize>() < bytes.len() * 3 / 4;

@@ -18,6 +18,16 @@ const HEDGE_AFTER_MIN: Duration = Duration::from_millis(30);
 /// The wait before hedging is multiplied by one more for every this many requests in flight. Concurrent requests slow
 /// each other down, and hedging them would make that worse.
 const CROWD: u32 = 8;
+/// In such a crowd, each hedge uses up this much credit. Credit comes with time, so that all hung requests get their turn,
+const HEDGE_COST: Duration = Duration::from_millis(250);
+/// and one hedge's worth comes with so many successes.
+const SUCCESSES_PER_HEDGE: u32 = 10;
+/// At most this much is saved up.
+const HEDGE_CREDIT_MAX: Duration = HEDGE_COST.saturating_mul(16);
+/// A request that takes this much longer than twice the quickest has waited in a queue.
+const QUEUED_AFTER: Duration = Duration::from_millis(60);
+/// The quickest is forgotten after this long, since the store may have become slower for good.
+const QUICKEST_MEMORY: Duration = Duration::from_secs(20);
 /// A request gets extra time for its size, at this assumed speed, before it is hedged.
 const BYTES_PER_SECOND_MIN: f64 = 20e6;
 /// Each time that an attempt is abandoned, later ones get four times as long, since the link may only be slow. That ends
@@ -52,6 +62,10 @@ struct Record {
     /// When the last of those was, and the pace that it left.
     throttled: Option<(Instant, Duration)>,
     succeeded: Option<Instant>,
+    /// The lowest recent latency, as in `typical`, and when that was.
+    quickest: Option<(Duration, Instant)>,
+    /// When the credit for hedges will be whole again.
+    credit_whole: Option<Instant>,
 }
 
 /// A request in flight.
@@ -66,7 +80,35 @@ fn is_throttling(error: &str) -> bool {
     ["status code: 503", "status code: 429"].iter().any(|status| error.contains(status))
 }
 
+fn allowance(bytes: usize) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN)
+}
+
 impl Record {
+    fn note_success(&mut self, latency: Duration) {
+        let now = Instant::now();
+        self.typical = (self.typical * 7 + latency) / 8;
+        (self.trouble, self.failures, self.succeeded) = (None, None, Some(now));
+        self.quickest.take_if(|(quickest, when)| latency <= *quickest || now - *when > QUICKEST_MEMORY);
+        self.quickest.get_or_insert((latency, now));
+        self.credit_whole = self.credit_whole.filter(|it| *it > now).map(|it| it - HEDGE_COST / SUCCESSES_PER_HEDGE);
+        self.note_answer(false);
+    }
+
+    /// Whether a request may be hedged now. If so, that is paid for.
+    fn grant_hedge(&mut self) -> bool {
+        if self.open.iter().filter(|request| request.strong_count() > 0).count() < CROWD as usize {
+            return true;
+        }
+        let now = Instant::now();
+        let whole = self.credit_whole.map_or(now, |whole| whole.max(now)) + HEDGE_COST;
+        let is_granted = whole - now <= HEDGE_CREDIT_MAX;
+        if is_granted {
+            self.credit_whole = Some(whole);
+        }
+        is_granted
+    }
+
     /// Returns how many requests are in flight with this one.
     fn add_open(&mut self, open: &Arc<Open>) -> u32 {
         self.open.retain(|request| request.strong_count() > 0);
@@ -121,6 +163,11 @@ impl Lane {
         due.map_or(Duration::ZERO, |due| record.succeeded.map_or(due, |succeeded| succeeded.max(due)).elapsed())
     }
 
+    /// Whether a request for so many bytes, which took this long, has waited behind others.
+    pub fn has_queued(&self, bytes: usize, took: Duration) -> bool {
+        self.record().quickest.is_some_and(|(quickest, _)| took > 2 * quickest + QUEUED_AFTER + allowance(bytes))
+    }
+
     pub fn trouble(&self) -> Option<String> {
         self.record().trouble.clone()
     }
@@ -151,7 +198,7 @@ impl Lane {
     where
         F: Future<Output = object_store::Result<T>>,
     {
-        let allowance = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let allowance = allowance(bytes);
         let (mut limit, limit_max) = (
             ATTEMPT_TIMEOUT + 4 * allowance,
             ATTEMPT_TIMEOUT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_SLOWEST),
@@ -166,7 +213,7 @@ impl Lane {
         let mut patience = (HEDGE_AFTER_MIN + 3 * self.record().typical + allowance) * crowd;
         let (mut attempts, mut backoff) = (FuturesUnordered::new(), BACKOFF_MIN);
         attempts.push(attempt(limit));
-        let mut next = Instant::now() + patience;
+        let (mut next, mut has_failed) = (Instant::now() + patience, false);
         loop {
             let room = attempts.len() < if self.hedged { ATTEMPTS_MAX } else { 1 };
             tokio::select! {
@@ -175,11 +222,7 @@ impl Lane {
                     let may_be_slow = outcome.is_err() && took < limit_max;
                     let error = match outcome {
                         Ok(Ok(value)) => {
-                            let mut record = self.record();
-                            record.typical = (record.typical * 7 + took.saturating_sub(allowance)) / 8;
-                            (record.trouble, record.failures) = (None, None);
-                            record.succeeded = Some(Instant::now());
-                            record.note_answer(false);
+                            self.record().note_success(took.saturating_sub(allowance));
                             return value;
                         }
                         Ok(Err(error)) => error.to_string(),
@@ -196,10 +239,14 @@ impl Lane {
                     if self.record().trouble.replace(format!("the store is failing: {error}")).is_none() {
                         tracing::warn!(error, "a store request failed; retrying");
                     }
-                    next = Instant::now() + backoff;
+                    (next, has_failed) = (Instant::now() + backoff, true);
                     backoff = (backoff * 2).min(BACKOFF_MAX);
                 }
                 () = sleep_until(next), if room => {
+                    if !std::mem::take(&mut has_failed) && !self.record().grant_hedge() {
+                        next = Instant::now() + HEDGE_COST;
+                        continue;
+                    }
                     attempts.push(attempt(limit));
                     patience = (patience * 2).min(ATTEMPT_TIMEOUT);
                     next = Instant::now() + patience;
@@ -253,6 +300,39 @@ mod tests {
         assert_eq!(lane.silence(), second);
         lane.persist(0, || async { Ok(()) }).await;
         assert!(lane.silence().is_zero());
+    }
+
+    /// How many attempts 64 requests at once take, and how long, if the first attempts and the later ones take so many seconds.
+    async fn crowd(first: u64, later: u64) -> (u64, Duration) {
+        let (lane, began) = (Lane::new(true), Instant::now());
+        let request = || async {
+            tokio::time::sleep(Duration::from_secs(if began.elapsed().is_zero() { first } else { later })).await;
+            Ok(())
+        };
+        futures::future::join_all((0..64).map(|_| lane.persist(0, request))).await;
+        (lane.requests(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn few_of_a_slow_crowd_are_hedged_but_all_of_a_hung_one_in_the_end() {
+        let (slow, hung) = (crowd(2, 2).await, crowd(1000, 0).await);
+        assert!(slow.0 <= 64 + 24 && hung.1 < ATTEMPT_TIMEOUT / 2, "{slow:?} {hung:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_can_wait_backs_off_while_answers_are_late() {
+        let (lane, bulk) = (Lane::new(false), crate::Bulk::default());
+        let mut window = crate::bulk::Window::new(&bulk, 16);
+        // In the last turn the store has been slow for so long that it counts as its usual speed.
+        for (millis, can_wait, size) in [(20, true, 16), (400, true, 2), (400, false, 16), (2000, true, 16)] {
+            bulk.set_can_wait(can_wait);
+            let took = Duration::from_millis(millis);
+            for _ in 0..20 {
+                lane.persist(0, || futures::FutureExt::map(tokio::time::sleep(took), Ok)).await;
+                window.note_reply(lane.has_queued(0, took));
+            }
+            assert_eq!(window.size(), size);
+        }
     }
 
     /// It also covers `slow_upload_wedges_gateway`.

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 
 use freshet_protocol::control::Sources;
@@ -12,7 +11,7 @@ use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::kept::{KeptId, Restore};
 use freshet_protocol::step::Step;
 use freshet_protocol::{Extent, Vnode};
-use freshet_store::{Store, StoreError};
+use freshet_store::{Bulk, Store, StoreError};
 use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
@@ -52,7 +51,7 @@ pub struct Loader {
     pub checkpoint: Step,
     store: Store,
     group_bytes: u64,
-    answered: Arc<AtomicBool>,
+    bulk: Arc<Bulk>,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
     unread: VecDeque<Lack>,
     reading: SelectAll<BoxStream<'static, Result<Read, StoreError>>>,
@@ -74,14 +73,10 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
 }
 
 /// Reads what these vnodes lack together, and yields each as soon as its sections are unpacked.
-pub fn read_group(
-    store: Store,
-    lacks: Vec<Lack>,
-    answered: Arc<AtomicBool>,
-) -> BoxStream<'static, Result<Read, StoreError>> {
+pub fn read_group(store: Store, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<'static, Result<Read, StoreError>> {
     let read = async move {
         let wanted = lacks.iter().map(|lack| (lack.vnode, lack.missing().to_vec())).collect();
-        let unpacker = Unpacker::read(&store, wanted, || answered.store(true, Relaxed)).await?;
+        let unpacker = Unpacker::read(&store, wanted, &bulk).await?;
         Ok(stream::try_unfold((unpacker, lacks.into_iter()), async |(mut unpacker, mut lacks)| {
             let Some(lack) = lacks.next() else { return Ok(None) };
             Ok(Some((lack.met_by(unpacker.next().await?), (unpacker, lacks))))
@@ -97,13 +92,13 @@ impl Loader {
             (!behind.is_empty()).then(|| read_chains(store.clone(), *index, behind))
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
-        let (answered, unread, reading, read) = Default::default();
+        let (bulk, unread, reading, read) = Default::default();
         let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
         Loader {
             checkpoint: sources.step,
             store,
             group_bytes,
-            answered,
+            bulk,
             chains,
             unread,
             reading,
@@ -120,15 +115,18 @@ impl Loader {
         preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
         let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
         let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
-        Loader { staying, ..Loader::new(store, &preloads, holdings, memory_budget) }
+        let loader = Loader { staying, ..Loader::new(store, &preloads, holdings, memory_budget) };
+        loader.bulk.set_can_wait(true);
+        loader
     }
 
     /// Turns to a new generation's vnodes, and goes on with the reads that those need too.
     pub fn redirect(self, sources: &Sources, holdings: &Holdings) -> Loader {
-        let Loader { checkpoint, store, group_bytes, answered, reading, awaited, read, .. } = self;
+        let Loader { checkpoint, store, group_bytes, bulk, reading, awaited, read, .. } = self;
+        bulk.set_can_wait(false);
         let new = Loader { group_bytes, ..Loader::new(store, sources, holdings, 0) };
         // The objects of an earlier checkpoint may be collected at any time.
-        if checkpoint == sources.step { Loader { answered, reading, awaited, read, ..new } } else { new }
+        if checkpoint == sources.step { Loader { bulk, reading, awaited, read, ..new } } else { new }
     }
 
     /// Ready whenever it has got further. After an error it must be dropped.
@@ -147,7 +145,7 @@ impl Loader {
             }
             self.pending_bytes += bytes;
             self.awaited.extend(group.iter().map(|lack| (lack.vnode, lack.clone())));
-            self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.answered)));
+            self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.bulk)));
         }
         let mut progress = Poll::Pending;
         while let Poll::Ready(Some(read)) = self.reading.poll_next_unpin(cx) {
@@ -202,7 +200,7 @@ impl Loader {
 
     /// Whether the store has answered since the last call. A whole group may take long on one that is well.
     pub fn take_answered(&self) -> bool {
-        self.answered.swap(false, Relaxed)
+        self.bulk.take_answered()
     }
 
     pub fn is_waiting_for_store(&self) -> bool {

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use bytes::{Buf, BufMut, Bytes};
 use foldhash::HashMap;
 use freshet_protocol::{Epoch, Extent, Vnode};
-use freshet_store::{Block, Store, StoreError, lz4};
+use freshet_store::{Block, Bulk, Store, StoreError, lz4};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::distinct;
@@ -153,14 +153,14 @@ pub struct Unpacker {
 }
 
 impl Unpacker {
-    /// Reads these links of these vnodes. `note_reply` is called whenever the store has answered.
+    /// Reads these links of these vnodes.
     pub async fn read(
         store: &Store,
         wanted: VecDeque<(Vnode, Vec<Extent>)>,
-        note_reply: impl Fn(),
+        bulk: &Bulk,
     ) -> Result<Unpacker, StoreError> {
         let extents = Vec::from_iter(distinct(wanted.iter().flat_map(|(_, links)| links)));
-        let links = store.read_noting(&extents, note_reply).await?;
+        let links = store.read_bulk(&extents, bulk).await?;
         Ok(Unpacker {
             packed: extents.into_iter().zip(links).collect(),
             unpacked: wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect(),
@@ -206,7 +206,7 @@ impl Unpacker {
 /// Reads each vnode's sections out of these of its links, and gives them in the order of `wanted`.
 pub async fn read(store: &Store, wanted: &[(Vnode, &[Extent])]) -> Result<Vec<Found>, StoreError> {
     let links = wanted.iter().map(|(vnode, links)| (*vnode, links.to_vec())).collect();
-    let (mut unpacker, mut found) = (Unpacker::read(store, links, || ()).await?, Vec::new());
+    let (mut unpacker, mut found) = (Unpacker::read(store, links, &Bulk::default()).await?, Vec::new());
     for _ in wanted {
         found.push(unpacker.next().await?);
     }
