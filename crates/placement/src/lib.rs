@@ -7,9 +7,12 @@
 //! - When one worker joins, leaves or changes its weight, vnodes move only to it or only from it.
 //! - The result depends on names, weights and the previous table alone. All arithmetic is on integers.
 //!
+//! In a large team, the straws only decide how many vnodes each worker gives or takes. Those then move in bundles.
+//!
 //! [`place`] assumes that all vnodes cost the same. When measurements say otherwise, [`relieve`] moves some. If the
 //! workers are then given weights in proportion to their numbers of vnodes, [`place`] leaves that assignment as it is.
 
+mod bundle;
 mod deal;
 mod places;
 mod quota;
@@ -20,6 +23,7 @@ use std::collections::BTreeMap;
 
 use freshet_protocol::{Name, Rank, VNODES, Vnode};
 
+pub use crate::bundle::UNBUNDLED_WORKERS_MAX;
 pub use crate::places::take_places;
 use crate::quota::Quotas;
 pub use crate::skew::{Cost, EXTRA_VNODES_MAX, Relief, relieve};
@@ -45,7 +49,11 @@ pub fn place(before_names: &[Name], before: &[Rank], after: &[Candidate]) -> Vec
 
     let drawers: Vec<Drawer> = after.iter().map(Drawer::new).collect();
     let held = Vnode::all().zip(before).filter_map(|(vnode, owner)| Some((vnode, staying[owner.index()]?)));
-    settle(&drawers, &longest_first(&drawers, held))
+    let drawn = settle(&drawers, &longest_first(&drawers, held));
+    if before.is_empty() || before_names.len().max(after.len()) <= UNBUNDLED_WORKERS_MAX {
+        return drawn;
+    }
+    bundle::bundle(before_names, before, &staying, after, &drawn)
 }
 
 /// Sorts the owned vnodes by their owners' straws, longest first, so that a worker whose quota is full gives up its

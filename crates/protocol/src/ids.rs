@@ -129,6 +129,14 @@ impl Vnode {
         (0..VNODES as u16).map(Vnode)
     }
 
+    /// Its position in the order in which vnodes are written to objects and handed over, below [`VNODES`]. Any stretch of
+    /// that order is spread evenly over the vnodes' numbers, so work that goes by ranges of numbers stays shared.
+    pub fn position(self) -> u16 {
+        /// An odd number near [`VNODES`] divided by the golden ratio.
+        const STRIDE: u16 = 2531;
+        self.0.wrapping_mul(STRIDE) % VNODES as u16
+    }
+
     #[inline]
     pub fn index(self) -> usize {
         usize::from(self.0)

@@ -55,8 +55,8 @@ pub trait RunWriter {
     /// A number that nobody else draws, to identify a run.
     fn nonce(&mut self) -> u64;
 
-    /// A job should write the runs of vnodes with equal numbers one after another, since they will be read together.
-    fn group_of(&self, _vnode: Vnode) -> u32 {
+    /// A job should write the runs of vnodes in the order of these numbers, since neighbours will be read together.
+    fn position_of(&self, _vnode: Vnode) -> u32 {
         0
     }
 }

@@ -73,7 +73,7 @@ impl State {
         let reader = Arc::clone(&self.vnodes.disk.reader);
         Some(Box::new(move |out| {
             // Runs of like size live about equally long. Side by side in an object, they keep little garbage alive.
-            merges.sort_by_key(|merge| (merge.includes_oldest, out.group_of(merge.vnode), merge.vnode));
+            merges.sort_by_key(|merge| (merge.includes_oldest, out.position_of(merge.vnode), merge.vnode));
             merges.into_iter().map(|merge| merge.run(&live, &*reader, out)).collect()
         }))
     }

@@ -292,7 +292,7 @@ impl State {
         };
         let (mut flushes, live): (Vec<Flush>, _) = (set_aside.into_iter().map(flush).collect(), self.live_tables());
         let job: RunJob = Box::new(move |out| {
-            flushes.sort_by_key(|flush| out.group_of(flush.vnode));
+            flushes.sort_by_key(|flush| out.position_of(flush.vnode));
             flushes.into_iter().map(|flush| flush.run(&live, out)).collect()
         });
         Capture { sections, flushed: restarted, jobs: vec![job], job_bytes, journal_bytes }

@@ -88,7 +88,9 @@ pub fn read_group(store: Store, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<
 impl Loader {
     pub fn new(store: Store, sources: &Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
         let reads = sources.indexes.iter().filter_map(|(index, vnodes)| {
-            let behind: Vec<_> = vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.step)).collect();
+            let mut behind: Vec<_> =
+                vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.step)).collect();
+            behind.sort_by_key(|vnode| vnode.position());
             (!behind.is_empty()).then(|| read_chains(store.clone(), *index, behind))
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());

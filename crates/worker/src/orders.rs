@@ -90,7 +90,7 @@ impl Worker {
         let (due, later) = self.early.drain(..).partition(|envelope| envelope.generation == generation);
         self.early = later;
         due.into_iter().for_each(|envelope| member.receive(envelope));
-        self.generation = generation;
+        (self.generation, self.arrangement) = (generation, Default::default());
         let loader = self.loader.take().map(|loader| loader.redirect(&member.assignment.checkpoint, &self.holdings));
         self.replace_member(Some(member));
         self.loader = loader;

@@ -4,10 +4,12 @@
 //! takes no memory and none of the engine's time. It is only a cache, so a wrong guess at the successor costs only time.
 //!
 //! Each owner is told too, so that it writes the vnodes of one successor side by side. That makes mirroring and recovery read less.
+//! In a large team they are side by side anyway, since they move in bundles.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshet_placement::UNBUNDLED_WORKERS_MAX;
 use freshet_protocol::control::Order;
 use freshet_protocol::status::Cause;
 use freshet_protocol::{Name, Vnode};
@@ -20,8 +22,6 @@ use crate::log::ReplicaLedger;
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
 /// Finding one member's successors takes a whole placement, so only this many are found at each checkpoint.
 const OWNERS_A_CHECKPOINT: usize = 16;
-/// With more members than this, a successor gets so few of an owner's vnodes that their order in an object hardly matters.
-const ARRANGED_MEMBERS_MAX: usize = 64;
 
 /// For one generation.
 #[derive(Default)]
@@ -46,14 +46,15 @@ impl Mirrors {
     /// was made for it.
     fn arrange(&mut self, roster: &mut Roster, ledger: &ReplicaLedger, is_moving: bool) {
         let workers = &ledger.members.workers;
-        if workers.len() < 2 || !roster.any_has_runs(workers) && workers.len() > ARRANGED_MEMBERS_MAX {
+        let is_bundled = workers.len() > UNBUNDLED_WORKERS_MAX;
+        if workers.len() < 2 || !roster.any_has_runs(workers) && is_bundled {
             return;
         }
         for owner in workers.iter().skip(self.known_ranks).take(OWNERS_A_CHECKPOINT) {
             let others = workers.iter().filter(|other| other.name != owner.name).cloned().collect();
             let without_owner = Target::new(ledger.members, others, Vec::new(), |_| Cause::Crash, roster);
             let gains = without_owner.gains(ledger.members);
-            if !is_moving {
+            if !is_moving && !is_bundled {
                 roster.order_member(owner, Order::Arrange(gains.values().cloned().collect()));
             }
             for (successor, vnodes) in gains {

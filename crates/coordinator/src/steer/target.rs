@@ -134,7 +134,7 @@ impl Target {
         for (candidate, (_, place)) in candidates.iter_mut().zip(&places) {
             candidate.name = place.clone();
         }
-        let old_places = Vec::from_iter(old_places.into_iter().map(|(_, place)| place));
+        let old_places = Vec::from_iter(old_places.into_iter().take(names.len()).map(|(_, place)| place));
         let owners = place(&old_places, &before.owners, &candidates).into();
         let weights = candidates.iter().map(|candidate| candidate.weight).collect();
         let staying: BTreeSet<u64> = workers.iter().map(|worker| worker.incarnation).collect();

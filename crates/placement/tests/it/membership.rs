@@ -114,3 +114,12 @@ proptest! {
         prop_assert!(table.names().eq(table.with(reversed).names()));
     }
 }
+
+#[test]
+fn a_move_that_is_planned_again_after_a_crash_keeps_most_of_what_the_joiners_have_loaded() {
+    let before = Table::new([1000; 53]);
+    let [first, second] = [0, 1].map(|lost| before.with((lost..105).map(|id| candidate(id, 1000)).collect()));
+    let moves = before.names().zip(first.names().zip(second.names())).filter(|(old, (new, _))| old != new);
+    let (kept, wasted): (Vec<_>, Vec<_>) = moves.partition(|(_, (first, second))| first == second);
+    assert!(kept.len() > 3 * wasted.len(), "{} are kept, and {} wasted", kept.len(), wasted.len());
+}

@@ -1,11 +1,12 @@
 //! The order in which vnodes are written to objects.
 //!
-//! Placement scatters the vnodes that one successor would get. In the order of their numbers, each successor would have to read
+//! In a small team, placement scatters the vnodes that one successor would get. In the order of their numbers, each successor would have to read
 //! nearly all of every object to get its part, or make a request for each vnode. Grouped by successor, it reads one range.
+//! Within a group they go by [`Vnode::position`], which is all that a large team needs: it hands them over in stretches of that order.
 
 use std::sync::Arc;
 
-use freshet_protocol::Vnode;
+use freshet_protocol::{VNODES, Vnode};
 
 /// A group for each vnode. Any arrangement gives the same answers. Clones are cheap.
 #[derive(Clone, Default)]
@@ -39,7 +40,12 @@ impl Arrangement {
         self.groups.get(vnode.index()) > Some(&self.last_older_group)
     }
 
-    /// Vnodes belong in the order of these numbers. Those with equal ones are read together.
+    /// Vnodes belong in the order of these numbers.
+    pub fn position_of(&self, vnode: Vnode) -> u32 {
+        self.group_of(vnode) << VNODES.ilog2() | u32::from(vnode.position())
+    }
+
+    /// Vnodes with equal numbers are read together.
     pub fn group_of(&self, vnode: Vnode) -> u32 {
         let [group, older] = [&self.groups, &self.older_groups].map(|it| it.get(vnode.index()).copied().unwrap_or(0));
         group << 8 | older & 0xff

@@ -14,6 +14,8 @@ mod merge;
 mod rewrite;
 mod runs;
 mod sweep;
+#[cfg(test)]
+mod tests_of_requests;
 mod waste;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -244,7 +246,7 @@ impl Captured {
             }
         }
         let mut pieces = Vec::from_iter(pieces);
-        pieces.sort_by_key(|(vnode, _)| destination.arrangement.group_of(*vnode));
+        pieces.sort_by_key(|(vnode, _)| destination.arrangement.position_of(*vnode));
         let links = pack(Packer::new(changed_bytes), pieces, &destination.arrangement).await;
         let link_bytes: u64 = links.iter().map(|(link, _)| link.size() as u64).sum();
         let object_bytes = match store.is_directory() {
@@ -327,9 +329,10 @@ mod tests {
     #[tokio::test]
     async fn the_vnodes_of_one_successor_are_side_by_side() {
         let (store, mut arrangement) = (Store::over(Arc::new(InMemory::new()), 0), Arrangement::default());
-        let successors =
+        let mut successors =
             [0, 1, 2].map(|successor| Vec::from_iter((0..30).filter(|vnode| vnode % 3 == successor).map(Vnode)));
         arrangement.regroup(&successors);
+        successors.iter_mut().for_each(|vnodes| vnodes.sort_by_key(|vnode| vnode.position()));
         let sections = (0..30).map(|vnode| (Vnode(vnode), vec![1; 50_000].into())).collect();
         let captured =
             Captured { save: Save { changed_bytes: 30, ..Save::default() }, sections, ..Captured::default() };

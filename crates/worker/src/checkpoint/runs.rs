@@ -100,7 +100,7 @@ impl RunWriter for ObjectWriter {
         self.destination.store.nonce()
     }
 
-    fn group_of(&self, vnode: Vnode) -> u32 {
-        self.destination.arrangement.group_of(vnode)
+    fn position_of(&self, vnode: Vnode) -> u32 {
+        self.destination.arrangement.position_of(vnode)
     }
 }

@@ -70,7 +70,7 @@ impl Sweep {
         let Some(since) = self.since else { return Vec::new() };
         let old = save.chains.iter().filter(|(_, chain)| !chain.links.is_empty() && chain.since < since);
         let mut old: Vec<Vnode> = old.map(|(vnode, _)| *vnode).collect();
-        old.sort_by_key(|vnode| save.arrangement.group_of(*vnode));
+        old.sort_by_key(|vnode| save.arrangement.position_of(*vnode));
         *self = match old.iter().map(|vnode| size(*vnode)).min() {
             None => Sweep { residue: wasted, ..Sweep::default() },
             needed_bytes => Sweep { needed_bytes, ..*self },
