@@ -24,8 +24,6 @@ use crate::{Block, Bulk, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
 const GAP_BYTES_MAX: u64 = 128 * 1024;
-/// The same for a bulk read from a bucket, where the requests of all readers count against one limit.
-const BULK_GAP_BYTES_MAX: u64 = 512 * 1024;
 /// Keeps a request's unpacking to a few milliseconds, and spreads a large read over several connections.
 const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
 /// One call of [`Store::read`] keeps about this many bytes in flight, but within these numbers of requests. Small ones
@@ -98,7 +96,7 @@ struct Request {
 }
 
 /// Merges extents that lie close together in one object into single ranged reads.
-fn coalesce(extents: &[Extent], gap_bytes_max: u64) -> Vec<Request> {
+fn coalesce(extents: &[Extent]) -> Vec<Request> {
     let mut order: Vec<usize> = (0..extents.len()).collect();
     order.sort_unstable_by_key(|&i| extents[i]);
     let mut requests: Vec<Request> = Vec::new();
@@ -108,7 +106,7 @@ fn coalesce(extents: &[Extent], gap_bytes_max: u64) -> Vec<Request> {
         match requests.last_mut() {
             Some(last)
                 if last.object == object
-                    && offset.saturating_sub(last.range.end) <= gap_bytes_max
+                    && offset.saturating_sub(last.range.end) <= GAP_BYTES_MAX
                     && end - last.range.start <= REQUEST_BYTES_MAX =>
             {
                 last.range.end = last.range.end.max(end);
@@ -168,30 +166,28 @@ impl Store {
 
     /// Reads, verifies and decompresses the blocks at these extents, and returns them in the same order.
     pub async fn read(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
-        self.read_with(extents, GAP_BYTES_MAX, &Bulk::default(), Block::unpack).await
+        self.read_with(extents, &Bulk::default(), Block::unpack).await
     }
 
     /// Like [`Store::read`], for blocks in many objects.
     pub async fn read_bulk(&self, extents: &[Extent], bulk: &Bulk) -> Result<Vec<Bytes>, StoreError> {
-        let gap_bytes_max = if self.is_directory() { GAP_BYTES_MAX } else { BULK_GAP_BYTES_MAX };
-        self.read_with(extents, gap_bytes_max, bulk, Block::unpack).await
+        self.read_with(extents, bulk, Block::unpack).await
     }
 
     /// Reads these byte ranges as they are stored, without verifying them. A range that extends past the end of its
     /// object is cut short.
     pub async fn read_plain(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
-        self.read_with(extents, GAP_BYTES_MAX, &Bulk::default(), |stored, _, _| Ok(stored.clone())).await
+        self.read_with(extents, &Bulk::default(), |stored, _, _| Ok(stored.clone())).await
     }
 
     async fn read_with(
         &self,
         extents: &[Extent],
-        gap_bytes_max: u64,
         bulk: &Bulk,
         unpack: fn(&Bytes, &str, u64) -> Result<Bytes, &'static str>,
     ) -> Result<Vec<Bytes>, StoreError> {
         let mut blocks = vec![Bytes::new(); extents.len()];
-        let requests = coalesce(extents, gap_bytes_max);
+        let requests = coalesce(extents);
         let largest = requests.iter().map(|request| request.range.end - request.range.start).max().unwrap_or(0);
         let in_flight = (IN_FLIGHT_BYTES / largest.max(1)).clamp(REQUESTS_MIN, REQUESTS_MAX);
         let mut requests = requests.into_iter().map(|request| async move {
