@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{BuildChange, BuildChanges};
-use freshet_protocol::kept::{Restore, Resumed};
+use freshet_protocol::kept::{Kept, Restore, Resumed};
 use freshet_protocol::work::{BuildStep, Input, Replayed};
 use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, TeamId, Timestamp, VNODES, ViewId, Vnode};
 use tokio::time::Instant;
@@ -31,6 +31,9 @@ const RESTORED_VNODE_ROWS: u64 = 500;
 const RESTORED_VNODES_MAX: u64 = 256;
 /// Where all epochs are slow, a step still has so many for each worker. The longer the copy takes, the more input it must catch up on.
 const RESTORED_VNODES_PER_WORKER_MIN: u64 = 8;
+/// A step of a split or a merge also has this much of the lender's state for each worker, which takes it some milliseconds.
+/// Otherwise a team whose epochs are slow for another reason would take minutes to copy a small state.
+const LENT_BYTES_PER_WORKER_MIN: u64 = 2 << 20;
 
 /// The builder of each team.
 #[derive(Default)]
@@ -86,6 +89,16 @@ impl Builders {
         builds
     }
 
+    /// The size of all the state that a build copies from. Only that of running teams is known.
+    fn lent_bytes(&self, ledger: &Ledger, build: &Build) -> Option<u64> {
+        let size = |kept: &Kept| {
+            let lender = self.0.get(&kept.lent_until.and(kept.state.as_ref())?.team)?;
+            let (_, checkpoint) = ledger.keep.checkpoints().find(|(id, _)| *id == kept.id)?;
+            (lender.state_bytes > 0).then_some(lender.state_bytes.max(checkpoint.essential_bytes))
+        };
+        ledger.keep.iter().filter(|kept| build.restoring.contains(&kept.id)).map(size).sum()
+    }
+
     /// The next step of each build, and the build after it.
     pub fn steps(
         &mut self,
@@ -98,6 +111,7 @@ impl Builders {
         for (team, mut build) in builds {
             // A fork takes a copy of the build when it is adopted, and may need what the build keeps in the store.
             let may_feed = may_feed && !ledger.unadopted_forks().any(|fork| fork.id.team.parent() == team);
+            self.of(&team).lent_bytes = self.lent_bytes(ledger, &build);
             let step = if may_feed { self.of(&team).step(now, ledger, &mut build) } else { build.empty_step() };
             if step.restores.is_some() {
                 // This epoch's input does not reach the build live, so it is fed as old input.
@@ -138,6 +152,8 @@ pub struct Builder {
     pub bytes_that_fit: Option<u64>,
     /// All the state of the team. The tables and views that a build scans are part of it.
     pub state_bytes: u64,
+    /// As [`Builders::lent_bytes`].
+    lent_bytes: Option<u64>,
 }
 
 /// What a step still has room for.
@@ -345,7 +361,9 @@ impl Builder {
         if self.feeding.is_some() || self.short_of_memory {
             return step;
         }
-        self.step_rows = self.step_rows.max(self.workers * RESTORED_VNODES_PER_WORKER_MIN * RESTORED_VNODE_ROWS);
+        let by_bytes = self.lent_bytes.and_then(|bytes| (LENT_BYTES_PER_WORKER_MIN * VNODES as u64).checked_div(bytes));
+        let vnodes_per_worker = by_bytes.unwrap_or(0).max(RESTORED_VNODES_PER_WORKER_MIN);
+        self.step_rows = self.step_rows.max(self.workers * vnodes_per_worker * RESTORED_VNODE_ROWS);
         self.step_rows = self.step_rows.clamp(STEP_ROWS_MIN, RESTORED_VNODES_MAX * RESTORED_VNODE_ROWS);
         self.feeding = Some((ledger.sealed().epoch.next(), now));
         let first = build.next_restored_vnode;
@@ -446,6 +464,22 @@ mod tests {
             ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default())
         };
         assert_eq!(builder.step(now, &ledger, &mut build).vnodes.len(), VNODES / 16);
+    }
+
+    #[test]
+    fn a_small_state_is_copied_in_few_steps_however_slow_epochs_are() {
+        let steps = |lent_bytes| {
+            let (now, ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
+            let started = builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default());
+            let (mut build, mut steps) = (Build { restoring: vec![Default::default()], ..started }, 0);
+            (builder.workers, builder.lent_bytes) = (1, lent_bytes);
+            while builder.step(now, &ledger, &mut build).restores.is_some() {
+                builder.observe(now + Duration::from_secs(2), ledger.sealed().epoch.next());
+                steps += 1;
+            }
+            steps
+        };
+        assert_eq!([Some(1 << 20), Some(128 << 20), Some(10 << 30), None].map(steps), [16, 64, 512, 512]);
     }
 
     #[test]
