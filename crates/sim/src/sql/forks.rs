@@ -23,8 +23,13 @@ use crate::world::{Dice, World};
 
 /// The organizer's clock advances by this much with each batch, so that its patience soon ends.
 pub(super) const ORGANIZER_STEP: Duration = Duration::from_secs(2);
-/// In tiny steps a view can really be costly. A fork that keeps its workers over a quarter busy for this long may stay.
+/// In tiny steps a view can really be costly. A fork may stay if it has not been due for a merge in this long.
 const COSTLY_FOR: Duration = Duration::from_secs(45);
+/// As the manual says, it is due once its workers have been under a quarter busy for this long.
+const CHEAP_FOR: Duration = Duration::from_secs(5);
+
+/// When a fork's workers were first and last seen over a quarter busy, with no break of [`CHEAP_FOR`] in between.
+type BusySpells = BTreeMap<TeamId, (Instant, Instant)>;
 
 /// What a run with forks has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,8 +58,8 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
     let (mut organizer, mut clock) = (Organizer::new(client.dice.pick(&[1, 1000])), Timestamp(0));
     let (mut forks, mut skipped, last) = (BTreeSet::new(), 0, Cell::new(None));
     let fork = async {
-        let mut busy_since = BTreeMap::new();
-        while world.is_stormy() || forks.is_empty() || client.has_forks_to_merge(&mut busy_since, has_sinks) {
+        let mut busy_spells = BTreeMap::new();
+        while world.is_stormy() || forks.is_empty() || client.has_forks_to_merge(&mut busy_spells, has_sinks) {
             client.write().await;
             client.pause().await;
             let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
@@ -135,13 +140,18 @@ pub(super) fn end_due_moves(catalog: &mut Catalog, status: &Status, sealed: impl
 
 impl Client<'_> {
     /// A sink's view is merged back however costly it is.
-    pub(super) fn has_forks_to_merge(&self, busy_since: &mut BTreeMap<TeamId, Instant>, has_sinks: bool) -> bool {
+    pub(super) fn has_forks_to_merge(&self, spells: &mut BusySpells, has_sinks: bool) -> bool {
         let Some(status) = self.world.status() else { return true };
         let mut forks = status.teams.iter().filter(|team| team.name.is_fork());
-        let busy = forks.clone().filter(|fork| !has_sinks && 4.0 * fork.load > fork.workers as f32);
-        *busy_since =
-            busy.map(|it| (it.name.clone(), busy_since.get(&it.name).copied().unwrap_or_else(Instant::now))).collect();
-        forks.any(|fork| busy_since.get(&fork.name).is_none_or(|since| since.elapsed() < COSTLY_FOR))
+        let now = Instant::now();
+        for fork in forks.clone() {
+            if !has_sinks && 4.0 * fork.load > fork.workers as f32 {
+                spells.entry(fork.name.clone()).or_insert((now, now)).1 = now;
+            } else if spells.get(&fork.name).is_some_and(|(_, last)| now - *last >= CHEAP_FOR) {
+                spells.remove(&fork.name);
+            }
+        }
+        forks.any(|fork| spells.get(&fork.name).is_none_or(|(first, last)| *last - *first < COSTLY_FOR))
     }
 
     fn replicas_of(&self, view: &View) -> (ViewId, Vec<Replica>) {

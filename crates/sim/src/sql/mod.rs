@@ -18,6 +18,7 @@ use freshet_plan::{Catalog, Relation, Stops, Type, Value};
 use freshet_protocol::gateway::{Sealed, Sequence, TableRules, Verdict, Write};
 use freshet_protocol::results::Source;
 use freshet_protocol::status::TeamStatus;
+use freshet_protocol::step::Fuel;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogRef, Epoch, TableId, TeamId, ViewId};
 use freshet_rows::{Changes, Codec, array_of, encode_slice};
@@ -238,10 +239,14 @@ impl Client<'_> {
     }
 
     async fn write(&mut self) {
-        // A pool without backpressure takes any number of batches, and would never catch up with a client that outruns it.
-        // So the client keeps its pace, but only after the faults. Until then the backlog grows unchecked.
+        // In tiny steps, a pool without backpressure may be slower than the client, and then a split or a merge never ends.
+        // Only there does the client keep its pace, and only after the faults. Until then the backlog grows unchecked.
+        let may_pause = self.world.scenario.step_fuel != Fuel::UNLIMITED && self.catalog.find("calls").is_some();
         let is_outrun = |team: &TeamStatus| !team.backpressure && !team.name.is_fork() && team.lag_ms > LAG_MS_MAX;
-        if !self.world.is_stormy() && self.world.status().is_some_and(|status| status.teams.iter().any(is_outrun)) {
+        if may_pause
+            && !self.world.is_stormy()
+            && self.world.status().is_some_and(|status| status.teams.iter().any(is_outrun))
+        {
             sleep(Duration::from_secs(2)).await;
         }
         let (name, operation) = self.dice.pick(&[
