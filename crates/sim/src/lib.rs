@@ -27,6 +27,7 @@ mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Mutex;
+use std::time::Duration;
 
 use freshet_protocol::status::Cause;
 use freshet_protocol::step::Fuel;
@@ -174,7 +175,8 @@ fn simulate_teams<T>(
     })
 }
 
-/// With half of the seeds, an epoch of a few dozen rows takes several steps.
+/// With half of the seeds, an epoch of a few dozen rows takes several steps. With a quarter, the engine finds its
+/// views costly, and the leader is quick to move vnodes for their load.
 fn simulate_real_engine<T>(
     seed: u64,
     scenario: Scenario,
@@ -182,7 +184,9 @@ fn simulate_real_engine<T>(
     client: impl AsyncFnOnce(&World, Dice) -> T,
 ) -> Result<T, String> {
     let step_fuel = if seed % 4 < 2 { Fuel { rows: 8, bytes: 1024 } } else { Fuel::UNLIMITED };
-    let scenario = Scenario { real_engine: true, step_fuel, ..scenario };
+    let uneven = seed % 32 >= 24;
+    freshet_dataflow::simulate_clock(Duration::from_micros(if uneven { 2000 } else { 10 }));
+    let scenario = Scenario { real_engine: true, step_fuel, uneven, ..scenario };
     on_simulated_clock(async {
         tracing::info!(?scenario);
         let (panics, mut panicked) = mpsc::channel(1);
@@ -281,7 +285,6 @@ fn simulate(
 
 /// The error is the message of a panic.
 fn on_simulated_clock<T>(simulation: impl Future<Output = T>) -> Result<T, String> {
-    freshet_dataflow::simulate_clock();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
     catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulation))).map_err(|panic| {
