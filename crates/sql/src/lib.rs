@@ -33,6 +33,7 @@ pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live, named_relation};
+pub use optimize::noting_passes;
 pub use settings::{Assignment, Control, Settings, zone_name};
 pub use show_create::enum_type;
 pub use syntax::{CopyFormat, Directive, Subscribe, written_name_as_sql};

@@ -242,8 +242,13 @@ impl Local {
 
     /// Runs all sealed epochs, and then stops a view, as the coordinator does to one that was dropped if results stand still.
     pub fn stop(&mut self, failure: Failure) {
+        self.stop_together(vec![failure]);
+    }
+
+    /// As [`Local::stop`], with one step back to the checkpoint for all these views.
+    pub fn stop_together(&mut self, failures: Vec<Failure>) {
         self.cluster.run(&self.log);
-        self.cluster.stop(&self.log, vec![failure]);
+        self.cluster.stop(&self.log, failures);
         self.log.keep_all_versions();
     }
 

@@ -22,6 +22,9 @@ use crate::campaign::{Tally, catch};
 use crate::cells::{self, Row};
 use crate::postgres::{Refusal, Session};
 
+/// Each stop replays all epochs since the checkpoint. So a step stops only so many views one by one, and the rest together.
+const SINGLE_STOPS_MAX: usize = 8;
+
 pub(super) struct Finding {
     /// Shrinking keeps this the same.
     pub kind: &'static str,
@@ -137,7 +140,8 @@ impl Player<'_> {
                 }
             };
             let mut catalog = trial.clone();
-            if let Err(error) = define(&mut catalog, &view.to_string()) {
+            let (outcome, passes) = freshet_sql::noting_passes(|| define(&mut catalog, &view.to_string()));
+            if let Err(error) = outcome {
                 if error.condition != freshet_sql::Condition::UNSUPPORTED
                     && error.condition != freshet_sql::Condition::TOO_COMPLEX
                 {
@@ -157,16 +161,22 @@ impl Player<'_> {
             }
             self.watches.insert(id, Watch::default());
             self.tally.add("queries", u64::from(view.is_materialized));
+            for pass in passes.iter().filter(|_| view.is_materialized) {
+                self.tally.add(format!("queries changed by the pass {pass}"), 1);
+            }
             (trial, script) = (catalog, format!("{script}{view};"));
         }
         let seed = self.scenario.seed;
-        Ok(self.local.alter(|catalog| {
+        self.local.alter(|catalog| {
             catalog.strategy = strategy(seed, catalog.version.0);
             // Nodes that were placed for pools of different sizes meet in one graph.
             let workers = [1, 1, 40, 300][(seed / 3 + catalog.version.0) as usize % 4];
             catalog.pools.teams.pool_workers.insert(freshet_protocol::DEFAULT_POOL.into(), workers);
             define(catalog, &script)
-        })?)
+        })?;
+        let operators = BTreeSet::from_iter(self.local.catalog().graph.nodes.values().map(|it| operator(&it.task)));
+        operators.into_iter().for_each(|name| self.tally.add(format!("plans with the operator {name}"), 1));
+        Ok(())
     }
 
     /// Counts, for each epoch, the operators that only some plans have. That shows whether a campaign has reached them.
@@ -287,10 +297,16 @@ impl Player<'_> {
         if after_checkpoint {
             self.local.checkpoint();
         }
-        for name in names {
-            let Some(Relation::View(id)) = self.local.catalog().find(name) else { continue };
-            if self.local.catalog().views[&id].materialized.is_some() && !self.local.stops().views.contains_key(&id) {
-                self.local.stop(Failure::out_of_memory(id));
+        let (singles, rest) = names.split_at(names.len().min(SINGLE_STOPS_MAX));
+        for names in singles.chunks(1).chain([rest]) {
+            let (catalog, stopped) = (self.local.catalog(), self.local.stops().views);
+            let failures = Vec::from_iter(names.iter().filter_map(|name| {
+                let Relation::View(id) = catalog.find(name)? else { return None };
+                let is_running = catalog.views[&id].materialized.is_some() && !stopped.contains_key(&id);
+                is_running.then(|| Failure::out_of_memory(id))
+            }));
+            if !failures.is_empty() {
+                self.local.stop_together(failures);
             }
         }
         Ok(())
@@ -409,6 +425,15 @@ impl Player<'_> {
         }
         Ok(())
     }
+}
+
+fn operator(task: &Task) -> String {
+    let described = match task {
+        Task::Op(Op::Join(join)) => return format!("{:?} Join", join.kind),
+        Task::Op(op) => format!("{op:?}"),
+        _ => format!("{task:?}"),
+    };
+    described.chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 /// A fifth of all scenarios have each strategy. The rest change it from one request to the next, so that older views move

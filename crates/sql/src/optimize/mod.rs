@@ -17,6 +17,7 @@ mod join_order;
 mod kept_keys;
 mod lower;
 mod moving;
+mod notes;
 mod panes;
 mod partitions;
 mod peaks;
@@ -36,6 +37,8 @@ mod unnest;
 use freshet_plan::{Expr, Op, Plan};
 
 pub use closing::emit_on_close;
+use notes::Before;
+pub use notes::noting_passes;
 pub use periods::Nearest;
 pub use predicates::opposite;
 use push_down::push_down;
@@ -53,7 +56,7 @@ pub struct Optimized {
 }
 
 /// One step of optimization. Each is described in full at the top of the module that implements it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Pass {
     /// Refuses a query that has become too deep, or needs too many operators.
     CheckSize,
@@ -150,7 +153,14 @@ const PASSES: &[Pass] = &[
 ];
 
 /// The passes that run after lowering, on the plan in its canonical form, in which equal subplans can be recognized.
-const PLAN_PASSES: &[fn(Plan) -> Plan] = &[periods::find_as_of_joins, panes::add_up_panes, peaks::find_peaks];
+const PLAN_PASSES: &[(&str, PlanPass)] = &[
+    ("FindAsOfJoins", |_, plan| periods::find_as_of_joins(plan)),
+    ("AddUpPanes", |_, plan| panes::add_up_panes(plan)),
+    ("FindPeaks", |_, plan| peaks::find_peaks(plan)),
+    ("SlideByPanes", |context, plan| sliding_panes::slide_by_panes(context.catalog, plan)),
+];
+
+type PlanPass = fn(&Context, Plan) -> Plan;
 
 /// Runs [`PASSES`] on a bound query, lowers it to a plan that yields `outputs`, and runs [`PLAN_PASSES`] on that.
 pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimized> {
@@ -163,14 +173,17 @@ fn run_passes(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimiz
     let mut rel = rel.map(vars.iter().copied().zip(outputs).collect());
     let mut optimizer = Optimizer { context, outputs: &vars, key: None };
     for &pass in PASSES {
+        let before = Before::new(&rel);
         rel = optimizer.run(pass, rel)?;
+        before.note_if_changed(&rel, format_args!("{pass:?}"));
     }
 
     let mut plan = lower::lower(rel, &vars);
-    for pass in PLAN_PASSES {
-        plan = pass(plan);
+    for (name, pass) in PLAN_PASSES {
+        let before = Before::new(&plan);
+        plan = pass(context, plan);
+        before.note_if_changed(&plan, format_args!("{name}"));
     }
-    let plan = sliding_panes::slide_by_panes(context.catalog, plan);
     check_plan(context, &plan, 1, 0)?;
     Ok(Optimized { plan, key: optimizer.key })
 }

@@ -10,7 +10,7 @@ use crate::rel::{Context, Ids, Rel, Var, exprs, never_null, op_exprs_mut, reject
 
 /// Whether the joins have been ordered yet. An inner join becomes a semi join only afterwards, since a semi join would
 /// get in the way of reordering.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum JoinOrder {
     Open,
     Final,
