@@ -268,4 +268,5 @@ fn a_seed_replays_exactly_with_teams_and_forks() {
     assert_replays(&REPLAYED_SEEDS, |seed| run_with_teams(seed, Some(3)));
     assert_replays(&REPLAYED_SEEDS, |seed| run_with_forks(seed, Some(3)));
     assert_replays(&REPLAYED_SEEDS, |seed| freshet_sim::run_with_forks_and_sinks(seed, Some(3)));
+    assert_replays(&REPLAYED_SEEDS, |seed| freshet_sim::run_with_changes_of_forked_views(seed, Some(3)));
 }
