@@ -244,7 +244,7 @@ pub struct Ranking {
     pub rows: u64,
     /// The number of vnodes over which the groups are spread: at most [`Ranking::SALTS_MAX`], and the same for all
     /// outputs. Each thread that owns any of them yields its own top rows, so more salts spread a large aggregate more
-    /// evenly but prune less.
+    /// evenly but prune less. Countless keys may use all vnodes of a narrow [`Placement`].
     pub salts: u16,
     /// Expressions that are evaluated for every group, so that pruning a group does not hide its error.
     pub checks: Vec<Expr>,

@@ -246,3 +246,19 @@ fn keyed_facts_share_copies_of_dimension_rows_and_their_updates_spread_to_new_me
     local.settle();
     assert_eq!(local.select("v").unwrap(), [[7, 1], [8, 3]]);
 }
+
+#[test]
+fn a_ranking_of_countless_groups_is_not_held_to_its_salts() {
+    const FIRST: i64 = 1 << 40;
+    let mut local = Local::new(100, 0);
+    let other = |n| format!("CREATE MATERIALIZED VIEW a{n} AS SELECT x + {n}, count(*) FROM t GROUP BY 1;");
+    local.define(&format!(
+        "CREATE TABLE t (id BIGINT, x INT); {}
+         CREATE MATERIALIZED VIEW v AS SELECT id, count(*), count(DISTINCT x) AS xs FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2",
+        (1..30).map(other).collect::<String>()
+    ));
+    local.insert("t", &Vec::from_iter((0..1000).map(|n| [FIRST + n, 0]).chain([[FIRST + 7, 0], [FIRST + 7, 1]])));
+    let ranked = traffic(&mut local, |task| matches!(task, Task::Totals(totals) if !totals.rankings.is_empty()));
+    assert!(ranked.iter().filter(|(_, shown)| *shown > 0).count() > 48, "{ranked:?}");
+    assert_eq!(local.select("v").unwrap(), [[FIRST, 1, 1], [FIRST + 7, 3, 2]]);
+}

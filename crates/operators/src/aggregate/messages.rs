@@ -41,11 +41,11 @@ impl<'a> PartialRecords<'a> {
         self.offsets.len() - 1
     }
 
-    /// Sends each to the vnode of its key. `limit` may give the most vnodes that such keys are on.
-    pub(super) fn send(self, limit: impl Fn(&[u8]) -> Option<usize>, outbox: &mut Outbox) {
+    /// Sends each to the vnode of its key. `limit` may give the most vnodes for a key and its entropy.
+    pub(super) fn send(self, limit: impl Fn(&[u8], u8) -> Option<usize>, outbox: &mut Outbox) {
         let spread = Spread::new(outbox.placement());
         for (entropy, key, record) in self.iter() {
-            outbox.send(spread.vnode(key, entropy, limit(key)), &[record]);
+            outbox.send(spread.vnode(key, entropy, limit(key, entropy)), &[record]);
         }
     }
 

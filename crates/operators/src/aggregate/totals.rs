@@ -21,6 +21,11 @@ const GROUPS: u8 = 0;
 /// spread over many threads, pruning would show nearly all.
 const SHORT_KEY_BYTES: usize = 3;
 const SHORT_KEY_SALTS: usize = 32;
+/// Keys of this entropy are not held to the salts. A vnode's groups are copied whenever they grow, and on so few vnodes that would
+/// stall an epoch for ever longer. Checkpoints depend on it.
+const COUNTLESS_BITS_MIN: u8 = 30;
+/// That is unless the placement allows more vnodes than this, as it does in format 2. Too many threads would then feed one top-N.
+const COUNTLESS_VNODES_MAX: u16 = 512;
 
 pub struct Totals {
     schema: Schema,
@@ -78,7 +83,9 @@ impl Operator for Totals {
     fn push_records(&mut self, _input: usize, records: PartialRecords, outbox: &mut Outbox) {
         let salts =
             |key: &[u8]| if key.len() <= SHORT_KEY_BYTES { self.salts.min(SHORT_KEY_SALTS) } else { self.salts };
-        records.send(|key| (!self.rankings.is_empty()).then(|| salts(key)), outbox);
+        let is_narrow = outbox.placement().vnodes_max <= COUNTLESS_VNODES_MAX;
+        let is_unsalted = |entropy| self.rankings.is_empty() || is_narrow && entropy >= COUNTLESS_BITS_MIN;
+        records.send(|key, entropy| (!is_unsalted(entropy)).then(|| salts(key)), outbox);
     }
 
     fn division(&self) -> Division {
