@@ -334,16 +334,24 @@ impl Engine for Dataflow {
         sections.into_iter().collect()
     }
 
-    fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], is_moving: bool) -> Capture {
+    fn begin_save(&mut self, after: Step, upto: Step, whole: &[Vnode], is_moving: bool) -> Option<Capture> {
+        self.each(|_, lane| lane.begin_save(after, upto, whole, is_moving));
+        self.continue_save()
+    }
+
+    fn continue_save(&mut self) -> Option<Capture> {
+        if self.each(|_, lane| lane.continue_save()).contains(&false) {
+            return None;
+        }
         let mut all = Capture::default();
-        for capture in self.each(|_, lane| lane.save_and_flush(after, upto, whole, is_moving)) {
+        for capture in self.each(|_, lane| lane.finish_save()) {
             all.sections.extend(capture.sections);
             all.flushed.extend(capture.flushed);
             all.jobs.extend(capture.jobs);
             all.job_bytes += capture.job_bytes;
             all.journal_bytes += capture.journal_bytes;
         }
-        all
+        Some(all)
     }
 
     fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {

@@ -15,12 +15,12 @@ use freshet_plan::TeamCatalog;
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
+use freshet_protocol::runs::RunReader;
 use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
 use crate::backlog::Backlogs;
@@ -29,6 +29,7 @@ use crate::circuit::{Circuit, NeededState, Spares, TOO_MANY_ROWS, broken, bug, k
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
+use crate::saving::Saving;
 use crate::source::Reading;
 use crate::unfinished::changes::{self, CopySizes};
 use crate::unfinished::queue::Queue;
@@ -38,13 +39,12 @@ use crate::unfinished::queue::Queue;
 const OPEN_SHARE_MIN: u64 = 4;
 /// No operator may emit more rows in one call than would fit the budget at this size.
 const ROW_BYTES_MIN: u64 = 4;
-/// How a section ends that has no recent changes.
-const NO_HISTORY: [u8; 4] = [0; 4];
 
 #[derive(Default)]
 pub struct Lane {
     pub state: State,
     pub history: History,
+    pub saving: Option<Saving>,
     pub copy_sizes: CopySizes,
     pub catalog: Arc<TeamCatalog>,
     /// The names under which the changes of the catalog's views and tables can be asked for.
@@ -112,6 +112,7 @@ impl Lane {
         }
         self.history.restart(layout.checkpoint.whole_epoch(), keep, &owned);
         self.flights.clear();
+        self.saving = None;
         self.copy_sizes = CopySizes::default();
         self.stirred = true;
         (self.previous, self.compiled) = (None, None);
@@ -341,65 +342,6 @@ impl Lane {
         self.history.bytes_max = Some(history_bytes as usize);
     }
 
-    pub fn save(&mut self, after: Step, upto: Step, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
-        let whole = self.saved_here(whole);
-        let sections = self.state.save(after, upto, &whole);
-        self.add_history(sections, after, upto, &whole)
-    }
-
-    pub fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], is_moving: bool) -> Capture {
-        let mut whole = self.saved_here(whole);
-        let capture = self.state.save_and_flush(after, upto, &whole, self.history.footprint(), is_moving);
-        whole.extend(&capture.flushed);
-        whole.sort_unstable();
-        whole.dedup();
-        let sections = self.add_history(capture.sections, after, upto, &whole);
-        Capture { sections, jobs: capture.jobs.into_iter().map(without_history).collect(), ..capture }
-    }
-
-    pub fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Option<RunJob> {
-        self.state.plan_merges(sparse).map(without_history)
-    }
-
-    pub fn adopt<'a>(&mut self, checkpoint: Step, changes: impl Iterator<Item = &'a RunChange>) {
-        let state_part = |change: &'a RunChange| &change.section[..change.section.len() - NO_HISTORY.len()];
-        self.state.adopt(checkpoint, changes.map(|change| (change.vnode, state_part(change))));
-        self.stirred = true;
-    }
-
-    fn saved_here(&self, vnodes: &[Vnode]) -> Vec<Vnode> {
-        vnodes.iter().copied().filter(|vnode| *vnode != Vnode::SHARED || self.owned[0]).collect()
-    }
-
-    /// A section is the state's, then the history's, then the length of that in four bytes.
-    fn add_history(
-        &mut self,
-        sections: Vec<(Vnode, Bytes)>,
-        after: Step,
-        upto: Step,
-        whole: &[Vnode],
-    ) -> Vec<(Vnode, Bytes)> {
-        let mut parts: BTreeMap<Vnode, (Vec<u8>, Vec<u8>)> = BTreeMap::new();
-        for (vnode, state) in sections {
-            parts.entry(vnode).or_default().0 = state.into();
-        }
-        let is_dropped = |view| !self.views.contains(view) && !self.catalog.elsewhere.contains(&view);
-        for (vnode, history) in self.history.save_without(after.whole_epoch(), upto.whole_epoch(), whole, &is_dropped) {
-            parts.entry(vnode).or_default().1 = history;
-        }
-        // All copies of the shared vnode are equal, so one is saved.
-        if !self.owned[0] {
-            parts.remove(&Vnode::SHARED);
-        }
-        let section = |(mut section, history): (Vec<u8>, Vec<u8>)| {
-            section.reserve_exact(history.len() + size_of::<u32>());
-            section.extend_from_slice(&history);
-            section.extend_from_slice(&u32::try_from(history.len()).expect("a vnode under 4 GiB").to_le_bytes());
-            section.into()
-        };
-        parts.into_iter().map(|(vnode, parts)| (vnode, section(parts))).collect()
-    }
-
     pub fn forget(&mut self, before: Step) {
         self.state.forget(before);
         if self.state.oldest().is_end() {
@@ -450,15 +392,6 @@ pub fn split_sections(vnode: Vnode, sections: &[Bytes]) -> Result<(Vec<Bytes>, V
     };
     let parts: Option<_> = sections.iter().map(split).collect();
     parts.ok_or_else(|| Halt::Malformed(format!("vnode {vnode}: a section is cut short")))
-}
-
-/// Makes the sections of a job of the state into the lane's.
-fn without_history(job: RunJob) -> RunJob {
-    Box::new(|out| {
-        let frame =
-            |change: RunChange| RunChange { section: [&change.section[..], &NO_HISTORY].concat().into(), ..change };
-        Ok(job(out)?.into_iter().map(frame).collect())
-    })
 }
 
 /// Whether a batch has grown too large, which one of fewer rows may not.

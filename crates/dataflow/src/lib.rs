@@ -33,6 +33,7 @@ mod meter;
 mod one_shot;
 mod restore;
 mod run;
+mod saving;
 mod shared_sources;
 mod source;
 mod streamed;

@@ -61,8 +61,16 @@ pub trait Engine: Send {
 
     /// As [`Engine::save`], but an engine that is short of memory also flushes some vnodes to sorted runs. During a
     /// move (`is_moving`) it flushes only if it must, because the new owners have to fetch those runs.
-    fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Capture {
-        Capture { sections: self.save(after, upto, whole), ..Capture::default() }
+    ///
+    /// If it has much to copy, it gives `None` and leaves the rest to [`Engine::continue_save`].
+    fn begin_save(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Option<Capture> {
+        Some(Capture { sections: self.save(after, upto, whole), ..Capture::default() })
+    }
+
+    /// Does one of about [`Capture::PORTIONS`] parts of the save that has begun, and gives its result after the last. Any call
+    /// may come between two of these, but a restart, an adoption or another save gives it up.
+    fn continue_save(&mut self) -> Option<Capture> {
+        unreachable!("this engine saves at once")
     }
 
     /// The merges of owned vnodes' runs that are due. It is called again only when their changes have been adopted,

@@ -90,3 +90,8 @@ pub struct Capture {
     /// The size of the undo records of the epochs since the last checkpoint.
     pub journal_bytes: u64,
 }
+
+impl Capture {
+    /// An engine divides the copying for a large one into about so many calls.
+    pub const PORTIONS: u32 = 64;
+}

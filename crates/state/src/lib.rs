@@ -51,5 +51,5 @@ pub use memory_store::MemoryStore;
 pub use order::compare;
 pub use record::Malformed;
 pub use shared::{ResidentTable, SharedTable};
-pub use spill::Memory;
+pub use spill::{Memory, Saving};
 pub use state::{SLOTS, State, Tables};

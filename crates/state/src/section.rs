@@ -2,12 +2,13 @@
 //!
 //! It consists of [`Record`]s, and of markers, `TABLE node kind slot`, that say which table the next records are for.
 //! A whole vnode is its present contents followed by the inverses of whatever happened after the epoch wanted, so
-//! saving never has to wait for epochs in flight.
+//! saving never has to wait for epochs in flight. That holds for each table by itself, so epochs may also run between two tables.
 //!
 //! Of a vnode's sorted runs a section holds only the descriptions, as [`RunEdit`]s. The records apply on top of the runs.
 //! A run that replaces no other has taken over all that earlier records said of its tables.
 
 use std::collections::BTreeSet;
+use std::ops::Deref;
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
@@ -19,7 +20,7 @@ use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::sorted::RunEdit;
 use crate::state::{Node, SLOTS, State, flags};
-use crate::table::{Kind, TableName};
+use crate::table::{Kind, Table, TableName};
 
 #[derive(Clone, Default)]
 struct Section {
@@ -43,24 +44,56 @@ impl Section {
     }
 }
 
+/// Sections that have all changes, and so far only some of the tables that are wanted in full.
+pub(crate) struct Draft {
+    upto: Step,
+    /// For each vnode, its section and what is set aside.
+    sections: Vec<[Section; 2]>,
+    is_whole: Vec<bool>,
+    is_flushed: Vec<bool>,
+    large: BTreeSet<TableName>,
+    /// The tables from this one on are still to be copied.
+    next: Option<TableName>,
+}
+
+impl Draft {
+    /// The sections, and then those that were set aside.
+    pub fn finish(mut self) -> [Vec<(Vnode, Vec<u8>)>; 2] {
+        assert!(self.next.is_none(), "all tables have been copied");
+        [0, 1].map(|part| {
+            let parts = self.sections.iter_mut().map(|parts| std::mem::take(&mut parts[part].bytes));
+            (0..).map(Vnode).zip(parts).filter(|(_, bytes)| !bytes.is_empty()).collect()
+        })
+    }
+}
+
 impl State {
     /// Describes the owned vnodes, [`Vnode::SHARED`] among them, as of `upto`: those in `whole` in full, and the others
     /// by what changed after `after`. A vnode with nothing to say is left out.
     pub fn save(&self, after: impl Into<Step>, upto: impl Into<Step>, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
-        let [sections, _] = self.describe(after.into(), upto.into(), whole, &[], &BTreeSet::new());
+        let mut draft = self.describe_changes(after.into(), upto.into(), whole, &[], BTreeSet::new());
+        self.copy_tables(&mut draft, u64::MAX);
+        let [sections, _] = draft.finish();
         sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect()
     }
 
-    /// As [`State::save`], but all that the `flushed` vnodes hold of the `large` tables is set aside in sections of its
-    /// own, which are returned second. A whole section then leaves it out.
-    pub(crate) fn describe(
+    /// The tables that exist after a step, from this name on.
+    fn tables_at(&self, step: Step, first: TableName) -> impl Iterator<Item = impl Deref<Target = Table>> {
+        let nodes = self.nodes.range(first.node()..).map(|(_, node)| node);
+        let nodes = nodes.filter(move |node| node.dropped.is_none_or(|dropped| dropped > step));
+        nodes.flat_map(Node::tables_to_read).filter(move |table| table.name >= first)
+    }
+
+    /// Begins a [`State::save`] in which all that the `flushed` vnodes hold of the `large` tables is set aside in sections of
+    /// its own. A whole section then leaves it out.
+    pub(crate) fn describe_changes(
         &self,
         after: Step,
         upto: Step,
         whole: &[Vnode],
         flushed: &[Vnode],
-        large: &BTreeSet<TableName>,
-    ) -> [Vec<(Vnode, Vec<u8>)>; 2] {
+        large: BTreeSet<TableName>,
+    ) -> Draft {
         let whole: Vec<_> = whole.iter().copied().filter(|it| self.vnodes.owned[it.index()]).collect();
         let (is_whole, is_flushed) = (flags(&whole), flags(flushed));
         let mut sections = vec![[Section::default(), Section::default()]; VNODES + 1];
@@ -76,8 +109,7 @@ impl State {
                 section.expected = last + last / 4;
             }
         }
-        let nodes = self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto));
-        let tables = Vec::from_iter(nodes.flat_map(Node::tables_to_read));
+        let tables = Vec::from_iter(self.tables_at(upto, TableName::default()));
         let mut netting = Netting::default();
         for table in &tables {
             let name = table.name;
@@ -90,10 +122,25 @@ impl State {
                     backlog.save(later.of(vnode)..later.of(vnode) + bytes, sections[vnode.index()][0].of(name));
                 }
             }
-            let is_large = large.contains(&name);
-            if whole.is_empty() && (flushed.is_empty() || !is_large) {
-                continue;
+        }
+        for vnode in Vnode::all().filter(|vnode| !is_whole[vnode.index()]) {
+            self.vnodes.last_changes[vnode.index()].set(sections[vnode.index()][0].bytes.len());
+        }
+        let next = (!whole.is_empty() || !flushed.is_empty()).then(TableName::default);
+        Draft { upto, sections, is_whole, is_flushed, large, next }
+    }
+
+    /// Copies further tables of the whole and the flushed vnodes, until that comes to so many bytes. Returns whether all are done.
+    pub(crate) fn copy_tables(&self, draft: &mut Draft, bytes: u64) -> bool {
+        let Draft { upto, ref mut sections, ref is_whole, ref is_flushed, ref large, ref mut next } = *draft;
+        let mut copied_bytes = 0;
+        for table in next.take().into_iter().flat_map(|first| self.tables_at(upto, first)) {
+            let name = table.name;
+            if copied_bytes >= bytes {
+                *next = Some(name);
+                return false;
             }
+            let (later, is_large) = (table.marks.by_vnode(|step| step > upto), large.contains(&name));
             let part = |vnode: Vnode| usize::from(is_large && is_flushed[vnode.index()]);
             let is_dumped = |vnode: Vnode| is_whole[vnode.index()] || part(vnode) == 1;
             for (vnode, shard) in table.shards.iter() {
@@ -101,6 +148,7 @@ impl State {
                     let out = sections[vnode.index()][part(vnode)].of(name);
                     shard.backlog().inspect(|backlog| backlog.dump(later.of(vnode), out));
                     dump(shard, name.kind(), out);
+                    copied_bytes += shard.weight().size as u64;
                 }
             }
             let later: Vec<_> = table.journal.after(upto).filter(|change| is_dumped(change.vnode)).collect();
@@ -108,13 +156,7 @@ impl State {
                 change.inverse.write(sections[change.vnode.index()][part(change.vnode)].of(name));
             }
         }
-        for vnode in Vnode::all().filter(|vnode| !is_whole[vnode.index()]) {
-            self.vnodes.last_changes[vnode.index()].set(sections[vnode.index()][0].bytes.len());
-        }
-        [0, 1].map(|part| {
-            let parts = (0..).map(Vnode).zip(sections.iter_mut().map(|parts| std::mem::take(&mut parts[part].bytes)));
-            parts.filter(|(_, bytes)| !bytes.is_empty()).collect()
-        })
+        true
     }
 }
 

@@ -15,6 +15,7 @@ use freshet_protocol::{VNODES, Vnode};
 use crate::compaction::FULL_DISK_GARBAGE_PERCENT;
 use crate::disk::Disk;
 use crate::record::Reader;
+use crate::section::Draft;
 use crate::sorted::jobs::{Flush, LiveTables};
 use crate::sorted::{RunEdit, SortedRun};
 use crate::state::{Node, State};
@@ -67,6 +68,16 @@ pub struct Memory {
     pub journal_bytes: u64,
     /// It is near its budget, and a checkpoint would free much.
     pub wants_checkpoint: bool,
+}
+
+/// A save that has begun. Until it is finished, the state may change and forget, but must not restart or adopt runs.
+pub struct Saving {
+    draft: Draft,
+    /// As [`Capture::flushed`].
+    pub flushed: Vec<Vnode>,
+    /// About how much [`State::continue_save`] has to copy in all.
+    pub bytes: u64,
+    journal_bytes: u64,
 }
 
 /// Where the memory is that can't be evicted.
@@ -254,20 +265,20 @@ impl State {
         flushed.iter().zip(sizes).filter_map(is_most).collect()
     }
 
-    /// As [`State::save`], and flushes some vnodes if memory is short. The owner holds `other_bytes` of the budget.
+    /// Begins a [`State::save`] that also flushes some vnodes if memory is short. The owner holds `other_bytes` of the budget.
     ///
     /// Nothing leaves memory before [`State::adopt`], so the checkpoint may be abandoned.
     ///
     /// During a move it flushes only if it must, and does not save those vnodes whole. So their copies at the new owners
     /// catch up by the changes alone.
-    pub fn save_and_flush(
+    pub fn begin_save(
         &self,
         after: impl Into<Step>,
         upto: impl Into<Step>,
         whole: &[Vnode],
         other_bytes: u64,
         is_moving: bool,
-    ) -> Capture {
+    ) -> Saving {
         let (after, upto, survey) = (after.into(), upto.into(), self.survey(other_bytes));
         let can_wait = is_moving && survey.pinned_bytes <= self.share(URGENT_PERCENT);
         let (flushed, tables) = match self.plan_flush(&survey) {
@@ -276,12 +287,23 @@ impl State {
             largest => (largest, &survey.large_tables),
         };
         let restarted = if is_moving { Vec::new() } else { self.mostly_flushed(&flushed, tables, other_bytes) };
-        let [sections, set_aside] = self.describe(after, upto, &[whole, &restarted].concat(), &flushed, tables);
-        let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
+        let draft = self.describe_changes(after, upto, &[whole, &restarted].concat(), &flushed, tables.clone());
+        let bytes = whole.iter().chain(&flushed).map(|vnode| self.size(*vnode)).sum();
         let tables = self.nodes.values().flat_map(Node::tables);
         let journal_bytes = tables
             .map(|table| (table.journal.bytes_between(after, upto) + table.marks.bytes_between(after, upto)) as u64)
             .sum();
+        Saving { draft, flushed: restarted, bytes, journal_bytes }
+    }
+
+    /// Copies about so many more bytes, and at least one table. Returns whether the save can be finished.
+    pub fn continue_save(&self, saving: &mut Saving, bytes: u64) -> bool {
+        self.copy_tables(&mut saving.draft, bytes.max(1))
+    }
+
+    pub fn finish_save(&self, Saving { draft, flushed: restarted, journal_bytes, .. }: Saving) -> Capture {
+        let [sections, set_aside] = draft.finish();
+        let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
         if set_aside.is_empty() {
             return Capture { sections, flushed: restarted, journal_bytes, ..Capture::default() };
         }

@@ -3,14 +3,17 @@
 //! In order of urgency: adopting sorted runs, and chores, which are short or must come first; changes that a gateway waits for; a checkpoint,
 //! which a move or a later recovery waits for; epochs; and only then snapshots and preloaded vnodes, which get a turn at least
 //! once an epoch so that a saturated worker still serves them. Most lookups need no job, since another thread answers them.
+//!
+//! Whole vnodes are copied for a checkpoint while no stage can run, unless that falls behind [`COPYING_TIME_MAX`].
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_protocol::control::{Fault, Report};
+use freshet_protocol::control::{Fault, Report, SaveOrder};
 use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Next};
 use freshet_protocol::results::{Answer, Query, Question, Reply};
-use freshet_protocol::runs::RunJob;
+use freshet_protocol::runs::{Capture, RunJob};
 use freshet_protocol::step::Step;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
@@ -19,7 +22,7 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::checkpoint::{Captured, Destination, Save};
+use crate::checkpoint::{Captured, Capturing, Destination, Save};
 use crate::member::{Io, Member, Phase};
 use crate::node::Worker;
 use crate::pipeline::Runnable;
@@ -39,6 +42,26 @@ const JOURNAL_BYTES_MIN: u64 = 12 << 20;
 const JOURNAL_SHARE: u64 = 8;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
+/// A worker that is never idle spreads the portions of a save over this time. A crash would replay that much more.
+const COPYING_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// A save between two of its portions.
+pub struct Saving {
+    capturing: Capturing,
+    order: SaveOrder,
+    /// From then on, the next portion comes before any stage.
+    due: Instant,
+}
+
+impl Saving {
+    fn outcome(progress: ControlFlow<Captured, Capturing>, order: SaveOrder, was_due: Instant) -> Outcome {
+        let due = was_due + COPYING_TIME_MAX / Capture::PORTIONS;
+        match progress {
+            ControlFlow::Continue(capturing) => Outcome::Saving(Saving { capturing, order, due }),
+            ControlFlow::Break(captured) => Outcome::Captured(captured),
+        }
+    }
+}
 
 /// A chore waits in a queue, so none may change which vnodes the engine holds, but for a restart. That replaces the queue.
 pub(crate) enum Chore {
@@ -60,6 +83,7 @@ pub(crate) enum Outcome {
     Loads(Vec<VnodeLoad>),
     Trimmed(Box<Work>),
     Ran(Epoch, Stage, Result<Next, Halt>),
+    Saving(Saving),
     Captured(Captured),
     /// With the merges that are due.
     Adopted(Vec<RunJob>),
@@ -84,7 +108,9 @@ impl Worker {
             .or_else(|| self.chore())
             .or_else(|| self.answer(true))
             .or_else(|| self.save())
+            .or_else(|| self.continue_save(false))
             .or_else(|| self.compute_stage())
+            .or_else(|| self.continue_save(true))
             .or_else(|| self.background());
         let Some(task) = task else { return };
         let (sender, outcome) = oneshot::channel();
@@ -99,7 +125,7 @@ impl Worker {
     pub(crate) fn finished(&mut self, generation: Generation, Finished { outcome, hotspot }: Finished) {
         let activity = match &outcome {
             Outcome::Ran(epoch, stage, _) => Activity::Stage(*epoch, *stage, hotspot),
-            Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
+            Outcome::Saving(_) | Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
             Outcome::Answered(_) => Activity::Answer,
             Outcome::Done(_) => Activity::Load,
             Outcome::Metered(_) | Outcome::Loads(_) | Outcome::Trimmed(_) => Activity::Housekeeping,
@@ -233,6 +259,7 @@ impl Worker {
         let links_max = self.config.chain_links_max;
         let member = self.sound_member().filter(|member| member.pipeline.has_reached(member.save_ordered))?;
         let (order, upto) = (member.save_pending.take()?, member.save_ordered);
+        member.saving = None;
         let save = Save {
             after: member.committed[0],
             upto,
@@ -251,7 +278,21 @@ impl Worker {
             frees_room: false,
         };
         let span = tracing::info_span!("checkpoint", epoch = %save.upto);
-        task(move |engine| span.in_scope(|| Outcome::Captured(save.capture(engine))))
+        let now = Instant::now();
+        task(move |engine| span.in_scope(|| Saving::outcome(save.capture(engine), order, now)))
+    }
+
+    fn continue_save(&mut self, is_idle: bool) -> Option<Task> {
+        let may_wait = !is_idle && !self.vitals.wants_checkpoint;
+        let member = self.sound_member()?;
+        member.saving.take_if(|_| member.save_pending.is_some());
+        let Saving { capturing, order, due } = member.saving.take_if(|it| !may_wait || it.due <= Instant::now())?;
+        if capturing.save.after != member.committed[0] {
+            // An earlier part has been committed meanwhile, and its runs adopted.
+            member.save_pending = Some(order);
+            return self.save();
+        }
+        task(move |engine| Saving::outcome(capturing.advance(engine), order, due))
     }
 
     /// Says whether the members should pause for a checkpoint after the step that has just finished.
@@ -327,6 +368,7 @@ impl Worker {
             // The holdings count a vnode as loaded from the start of its job.
             (Outcome::Done(Err(halt)), _) => self.discard_state(format!("loading has failed: {halt:?}")),
             (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
+            (Outcome::Saving(saving), Some(member)) => member.saving = Some(saving),
             (Outcome::Captured(captured), Some(member)) if captured.step() == member.save_ordered => {
                 let turn = member.upload_turn.max(Instant::now());
                 let allowance = captured.allowance();
@@ -355,7 +397,10 @@ impl Worker {
                 }
             }
             (Outcome::Trimmed(work), Some(member)) => member.pipeline.trimmed(*work),
-            (Outcome::Done(_) | Outcome::Ran(..) | Outcome::Captured(_) | Outcome::Trimmed(_), _) => {}
+            (
+                Outcome::Done(_) | Outcome::Ran(..) | Outcome::Saving(_) | Outcome::Captured(_) | Outcome::Trimmed(_),
+                _,
+            ) => {}
         }
     }
 

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use crate::checkpoint::Part;
+use crate::jobs::Saving;
 use crate::loader::Parcel;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline};
@@ -89,6 +90,8 @@ pub struct Member {
     pub save_ordered: Step,
     /// That save, until it begins. All members capture their state as soon as they can, and so at the same time.
     pub save_pending: Option<SaveOrder>,
+    /// That save, while the engine has portions of it left to copy.
+    pub saving: Option<Saving>,
     /// When it is our turn to upload what was captured.
     pub upload_turn: Instant,
     pub merging: Option<Merging>,
@@ -133,6 +136,7 @@ impl Member {
             needs_pause: false,
             save_ordered: checkpoint,
             save_pending: None,
+            saving: None,
             upload_turn: Instant::now(),
             merging: None,
             fault: None,

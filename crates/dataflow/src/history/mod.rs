@@ -20,7 +20,7 @@ use freshet_protocol::{Epoch, Timestamp, ViewId, ViewSet, Vnode, results};
 use freshet_rows::varint;
 
 use self::archive::{Archive, Piece};
-pub use self::sections::CheckedSections;
+pub use self::sections::{CheckedSections, Excerpt};
 use crate::bag::Change;
 
 /// The interface promises 60 s. The rest is for a subscriber who reconnects just in time.
@@ -34,6 +34,7 @@ const VIEW_BYTES_MAX: usize = 64 << 20;
 const ARCHIVES_SHARE: usize = 4;
 /// A gateway asks again every second for as long as it needs an epoch's changes.
 const RESERVATION: Duration = Duration::from_secs(10);
+const PREFETCH_BYTES: usize = 1024;
 
 #[derive(Default)]
 pub struct History {
@@ -155,6 +156,8 @@ fn put_entry(run: &mut Vec<u8>, vnode: Vnode, change: &[u8]) {
 fn entries(mut run: &[u8]) -> impl Iterator<Item = (Vnode, &[u8])> {
     std::iter::from_fn(move || {
         let (vnode, change) = run.split_first_chunk()?;
+        // Where a change begins is known only once the last has been read, so the processor does not read ahead.
+        freshet_state::prefetch(run.as_ptr().wrapping_add(PREFETCH_BYTES));
         run = change;
         varint::take_bytes(&mut run)?;
         varint::take(&mut run)?;
@@ -508,7 +511,8 @@ mod tests {
         first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
         next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1]);
         first.record(view, Epoch(1), &[(vnode, &row[..], 1)]);
-        let (_, section) = first.save_without(Epoch(0), Epoch(2), &[], &|_| true).find(|it| it.0 == vnode).unwrap();
+        let (_, section) =
+            first.begin_save(Epoch(0), Epoch(2), &[], &|_| true).0.finish().find(|it| it.0 == vnode).unwrap();
         assert!(section.len() < 100);
         next.load(vnode, true, CheckedSections::new(&[section.into()]).unwrap());
         assert!(next.changes(&ViewSet::from_iter([view]), Epoch(0), Epoch(2)).is_none());

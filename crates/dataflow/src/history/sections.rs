@@ -71,6 +71,26 @@ impl CheckedSections {
     }
 }
 
+/// Some vnodes' sections, while they are copied out of the logs of one view after another.
+pub struct Excerpt {
+    after: Epoch,
+    upto: Epoch,
+    is_wanted: Vec<bool>,
+    /// The views from this one on are still to be copied.
+    next: Option<ViewId>,
+    sections: Vec<Vec<u8>>,
+    /// Each view's is the one that it had when it was copied.
+    floors: Vec<u8>,
+    needs_floors: bool,
+}
+
+impl Excerpt {
+    pub fn finish(self) -> impl Iterator<Item = (Vnode, Vec<u8>)> {
+        assert!(self.next.is_none(), "all views have been copied");
+        (0..).map(Vnode).zip(self.sections).filter(|(_, section)| !section.is_empty())
+    }
+}
+
 impl History {
     pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool]) {
         let kept = flags(keep);
@@ -111,48 +131,74 @@ impl History {
         }
     }
 
-    pub fn save(
-        &mut self,
-        after: Epoch,
-        upto: Epoch,
-        whole: &[Vnode],
-    ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
-        self.save_without(after, upto, whole, &|_| false)
+    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
+        let (changes, mut whole) = self.begin_save(after, upto, whole, &|_| false);
+        self.continue_save(&mut whole, &|_| false, u64::MAX);
+        changes.finish().chain(whole.finish())
     }
 
-    /// As [`History::save`], but a dropped view with many changes is saved as a floor. A full store may have no room for them.
-    pub fn save_without(
+    /// Gives the changes of all but the `whole` vnodes, and then what [`History::continue_save`] has to fill for those.
+    ///
+    /// A dropped view with many changes is saved as a floor. A full store may have no room for them.
+    pub fn begin_save(
         &mut self,
         after: Epoch,
         upto: Epoch,
         whole: &[Vnode],
         is_dropped: &dyn Fn(ViewId) -> bool,
-    ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
+    ) -> (Excerpt, Excerpt) {
         self.merge_after(if whole.is_empty() { after } else { Epoch(0) });
-        let is_here = |vnode: &Vnode| *vnode != Vnode::SHARED && self.owned[vnode.index()];
-        let whole: Vec<_> = whole.iter().copied().filter(is_here).collect();
-        let (is_whole, mut sections) = (flags(&whole), vec![Vec::new(); VNODES + 1]);
-        let mut floors = Vec::new();
-        Item::Floor(None, self.floor).write(&mut floors);
-        let mut has_skipped = self.views.values().any(|log| log.skipped > after);
-        for (view, log) in &self.views {
+        let is_whole = flags(whole);
+        let excerpt = |after: Epoch, of_whole: bool| {
+            let is_wanted =
+                |vnode: &Vnode| is_whole[vnode.index()] == of_whole && self.owned.get(vnode.index()) == Some(&true);
+            let wanted = Vec::from_iter(Vnode::all().filter(is_wanted));
+            Excerpt {
+                after,
+                upto,
+                is_wanted: flags(&wanted),
+                next: (!wanted.is_empty() && (of_whole || after < upto)).then_some(ViewId(0)),
+                sections: vec![Vec::new(); VNODES],
+                floors: Vec::new(),
+                needs_floors: of_whole,
+            }
+        };
+        let mut changes = excerpt(after, false);
+        self.continue_save(&mut changes, is_dropped, u64::MAX);
+        (changes, excerpt(Epoch(0), true))
+    }
+
+    /// Copies further views, until it has read so many bytes. Returns whether all are done. Between two calls, changes may be
+    /// recorded and forgotten.
+    pub fn continue_save(&self, excerpt: &mut Excerpt, is_dropped: &dyn Fn(ViewId) -> bool, bytes: u64) -> bool {
+        let Excerpt { after, upto, is_wanted, next, sections, floors, needs_floors } = excerpt;
+        let (Some(first), mut read_bytes) = (next.take(), 0) else { return true };
+        for (view, log) in self.views.range(first..) {
+            if read_bytes > bytes {
+                *next = Some(*view);
+                return false;
+            }
+            *needs_floors |= log.skipped > *after;
             if log.bytes > DROPPED_BYTES_MAX && is_dropped(*view) {
-                Item::Floor(Some(*view), log.floor.max(log.newest)).write(&mut floors);
-                has_skipped |= log.newest > after;
+                Item::Floor(Some(*view), log.floor.max(log.newest)).write(floors);
+                *needs_floors |= log.newest > *after;
                 continue;
             }
             if log.floor > self.floor {
-                Item::Floor(Some(*view), log.floor).write(&mut floors);
+                Item::Floor(Some(*view), log.floor).write(floors);
             }
-            for (epoch, run) in log.between(if whole.is_empty() { after } else { Epoch(0) }, upto) {
-                for (vnode, change) in entries(run).filter(|(vnode, _)| *epoch > after || is_whole[vnode.index()]) {
+            for (epoch, run) in log.between(*after, *upto) {
+                read_bytes += run.len() as u64;
+                for (vnode, change) in entries(run).filter(|(vnode, _)| is_wanted[vnode.index()]) {
                     Item::Change(*view, *epoch, change).write(&mut sections[vnode.index()]);
                 }
             }
         }
-        let with_floors = if has_skipped && after < upto { Vnode::all().filter(is_here).collect() } else { whole };
-        with_floors.iter().for_each(|vnode| sections[vnode.index()].extend_from_slice(&floors));
-        (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.is_empty())
+        Item::Floor(None, self.floor).write(floors);
+        for (section, _) in sections.iter_mut().zip(is_wanted).filter(|(_, is_wanted)| **is_wanted && *needs_floors) {
+            section.extend_from_slice(floors);
+        }
+        true
     }
 
     pub fn load(&mut self, vnode: Vnode, fresh: bool, checked: CheckedSections) {

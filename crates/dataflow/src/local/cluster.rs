@@ -305,9 +305,11 @@ impl Cluster {
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
         let is_moving = upto.epoch.0 % 3 == 1;
-        let saves =
-            self.engines.iter_mut().map(|engine| engine.save_and_flush(self.checkpoint, upto, &whole, is_moving));
-        let captures: Vec<_> = saves.collect();
+        let save = |engine: &mut Dataflow| {
+            let first = engine.begin_save(self.checkpoint, upto, &whole, is_moving);
+            first.or_else(|| std::iter::repeat_with(|| engine.continue_save()).flatten().next())
+        };
+        let captures: Vec<_> = self.engines.iter_mut().filter_map(save).collect();
         let flushed: BTreeSet<Vnode> = captures.iter().flat_map(|capture| &capture.flushed).copied().collect();
         self.sections.retain(|vnode, _| whole.binary_search(vnode).is_err() && !flushed.contains(vnode));
         let older: BTreeMap<_, _> = self.sections.iter().map(|(vnode, sections)| (*vnode, sections.len())).collect();

@@ -374,12 +374,12 @@ impl Engine for Model {
         self.owned().chain(shared).filter_map(section).collect()
     }
 
-    fn save_and_flush(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Capture {
+    fn begin_save(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Option<Capture> {
         self.memory.note_checkpoint();
         let mut sections = BTreeMap::from_iter(self.save(after, upto, whole));
         let upto = upto.epoch;
         let Some(runs) = &self.runs else {
-            return Capture { sections: sections.into_iter().collect(), ..Capture::default() };
+            return Some(Capture { sections: sections.into_iter().collect(), ..Capture::default() });
         };
         let due = self.owned().filter(|(vnode, _)| (u64::from(vnode.0) + upto.0).is_multiple_of(3));
         let unflushed =
@@ -391,7 +391,7 @@ impl Engine for Model {
             sections.extend(runs.section(vnode, true, None).map(|section| (vnode, section)));
         }
         let jobs = vec![Runs::flush(changes, upto)];
-        Capture { sections: sections.into_iter().collect(), flushed, jobs, ..Capture::default() }
+        Some(Capture { sections: sections.into_iter().collect(), flushed, jobs, ..Capture::default() })
     }
 
     fn plan_merges(&mut self, _sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {

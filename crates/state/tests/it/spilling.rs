@@ -55,9 +55,16 @@ impl Host {
         self.merged.clear();
     }
 
-    /// `meanwhile` runs between the save and its commit, and says whether that comes.
-    fn save(&mut self, upto: Epoch, whole: &[Vnode], meanwhile: impl FnOnce(&mut State) -> bool) {
-        let capture = self.state.save_and_flush(self.checkpoint, upto, whole, 0, self.is_moving);
+    /// `meanwhile` runs between any two tables that are copied, and before the commit. It says whether the save goes on.
+    fn save(&mut self, upto: Epoch, whole: &[Vnode], mut meanwhile: impl FnMut(&mut State) -> bool) {
+        let mut saving = self.state.begin_save(self.checkpoint, upto, whole, 0, self.is_moving);
+        while !self.state.continue_save(&mut saving, 1) {
+            if !meanwhile(&mut self.state) {
+                return;
+            }
+            self.state.forget(self.checkpoint);
+        }
+        let capture = self.state.finish_save(saving);
         let mut changes = std::mem::take(&mut self.merged);
         changes.extend(capture.jobs.into_iter().flat_map(|job| job(&mut self.store).unwrap()));
         if !meanwhile(&mut self.state) {

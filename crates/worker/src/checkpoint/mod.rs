@@ -19,6 +19,7 @@ mod tests_of_requests;
 mod waste;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +27,7 @@ use foldhash::fast::FixedState;
 use freshet_protocol::control::Saved;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
-use freshet_protocol::runs::{RunChange, RunError, RunJob};
+use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, Extent, Kind, Vnode};
 use freshet_store::{Block, Room};
@@ -92,6 +93,12 @@ pub struct Save {
     pub frees_room: bool,
 }
 
+/// The engine's half of a save has begun.
+pub struct Capturing {
+    pub save: Save,
+    whole: Vec<Vnode>,
+}
+
 /// The engine's half of a save is done.
 #[derive(Default)]
 pub struct Captured {
@@ -131,6 +138,10 @@ impl Save {
         self.is_moving && (vnode == Vnode::SHARED || self.arrangement.is_newly_grouped(vnode))
     }
 
+    fn is_any_leaving(&self) -> bool {
+        self.chains.keys().any(|vnode| *vnode != Vnode::SHARED && self.is_leaving(*vnode))
+    }
+
     /// The room for what need not be written, beside this many bytes that must.
     fn spare_room(&self, needed_bytes: u64) -> u64 {
         let bytes = |room: Room| if self.frees_room { room.for_freeing } else { room.for_checkpoint };
@@ -153,15 +164,15 @@ impl Save {
         if swept.is_empty() { self.fitting(rewrite::due(self, links_max, &size), &size) } else { swept }
     }
 
-    pub fn capture(mut self, engine: &mut dyn Engine) -> Captured {
+    pub fn capture(mut self, engine: &mut dyn Engine) -> ControlFlow<Captured, Capturing> {
         // Every member has the shared vnode, and the owner of vnode 0 saves it. The others let go of their chain for it,
         // so whoever takes over as its writer starts a new one.
         let writes_shared = self.chains.contains_key(&Vnode(0));
         if !writes_shared {
             self.chains.insert(Vnode::SHARED, Chain::EMPTY);
         }
-        let leaving = self.chains.keys().filter(|vnode| **vnode != Vnode::SHARED && self.is_leaving(**vnode)).count();
-        if leaving > 0 && self.chains.keys().all(|vnode| self.is_leaving(*vnode)) {
+        let is_any_leaving = self.is_any_leaving();
+        if is_any_leaving && self.chains.keys().all(|vnode| self.is_leaving(*vnode)) {
             self.chain_links_max = None;
         }
         let mut whole = self.choose_rewrites(|vnode| engine.size(vnode), engine.dropped_bytes());
@@ -170,26 +181,40 @@ impl Save {
         }
         whole.sort_unstable();
         let capture =
-            engine.save_and_flush(self.after, self.upto, &whole, leaving > 0 || self.chain_links_max.is_none());
+            engine.begin_save(self.after, self.upto, &whole, is_any_leaving || self.chain_links_max.is_none());
+        Capturing { save: self, whole }.take(capture, engine)
+    }
+}
+
+impl Capturing {
+    /// Has the engine copy another portion.
+    pub fn advance(self, engine: &mut dyn Engine) -> ControlFlow<Captured, Capturing> {
+        self.take(engine.continue_save(), engine)
+    }
+
+    fn take(self, capture: Option<Capture>, engine: &dyn Engine) -> ControlFlow<Captured, Capturing> {
+        let Some(capture) = capture else { return ControlFlow::Continue(self) };
+        let Capturing { mut save, mut whole } = self;
+        let is_any_leaving = save.is_any_leaving();
         let sections = BTreeMap::from_iter(capture.sections);
         whole.extend(capture.flushed);
         whole.sort_unstable();
         let changes = sections.iter().filter(|(vnode, _)| whole.binary_search(vnode).is_err());
-        self.changed_bytes = changes.map(|(_, section)| section.len() as u64).sum();
+        save.changed_bytes = changes.map(|(_, section)| section.len() as u64).sum();
         for vnode in whole {
-            let chain = self.chains.entry(vnode).or_insert(Chain::EMPTY);
+            let chain = save.chains.entry(vnode).or_insert(Chain::EMPTY);
             *chain = Chain { runs: std::mem::take(&mut chain.runs), ..Chain::EMPTY };
         }
-        let state_bytes = self.chains.keys().map(|vnode| engine.size(*vnode)).sum();
-        let is_cheaper = |links_max| merge::is_cheaper_than_rewriting(self.changed_bytes, state_bytes, links_max);
-        Captured {
-            may_merge: leaving == 0 && self.chain_links_max.is_some_and(is_cheaper),
-            save: self,
+        let state_bytes = save.chains.keys().map(|vnode| engine.size(*vnode)).sum();
+        let is_cheaper = |links_max| merge::is_cheaper_than_rewriting(save.changed_bytes, state_bytes, links_max);
+        ControlFlow::Break(Captured {
+            may_merge: !is_any_leaving && save.chain_links_max.is_some_and(is_cheaper),
+            save,
             sections,
             flushes: capture.jobs,
             flush_bytes: capture.job_bytes,
             journal_bytes: capture.journal_bytes,
-        }
+        })
     }
 }
 
