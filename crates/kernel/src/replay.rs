@@ -58,14 +58,15 @@ impl Referrers<'_> {
         edits: &[Update],
         sets: &ReaderSets,
         (from, facts_max): (RowId, usize),
-    ) -> Option<Vec<Found>> {
+        out: &mut dyn Emit,
+    ) -> Result<Option<Vec<Found>>, OverBudget> {
         let has_readers = |old: &u32| sets.has_any(*old as usize) || sets.has_any(*old as usize + 1);
         let mut concerns: Vec<u32> = (0..2 * edits.len() as u32).step_by(2).filter(has_readers).collect();
         let keys = concerns.iter().map(|old| edits[*old as usize / 2]).map(|edit| (edit.shard, edit.key));
         let mut stored = StoredKeys::new(self.numbers[path], keys);
         while let Some(parent) = self.plan.shape.paths[path].parent {
             let (keys, mut referrers) = (stored.hashed(), Vec::new());
-            keys.iter().for_each(|key| self.bag.prepare(key.vnode()));
+            prepare(&mut self.bag, &keys, out)?;
             for (key, concern) in prefetched(&self.bag, &keys).zip(std::mem::take(&mut concerns)) {
                 referrers.extend(self.bag.rows(key).into_iter().map(|(referrer, _)| (key.vnode(), referrer)));
                 concerns.resize(referrers.len(), concern);
@@ -73,15 +74,23 @@ impl Referrers<'_> {
             (stored, path) = (StoredKeys::new(self.numbers[parent], referrers), parent);
         }
         let (keys, mut found) = (stored.hashed(), Vec::new());
-        keys.iter().for_each(|key| postings.bag.prepare(key.vnode()));
+        prepare(&mut postings.bag, &keys, out)?;
         for (key, concern) in prefetched(&postings.bag, &keys).zip(concerns) {
             postings.visit(key, from, |id| found.push(Found { id, shard: key.vnode(), concern }));
             if found.len() > facts_max {
-                return None;
+                return Ok(None);
             }
         }
-        Some(found)
+        Ok(Some(found))
     }
+}
+
+/// A shard that has just been loaded indexes all its rows for the first reads, so the epoch may be interrupted after each.
+fn prepare(bag: &mut Bag, keys: &[Key], out: &mut dyn Emit) -> Result<(), OverBudget> {
+    keys.chunk_by(|a, b| a.vnode() == b.vnode()).try_for_each(|keys| {
+        keys.iter().for_each(|key| bag.prepare(key.vnode()));
+        out.work(&[])
+    })
 }
 
 fn prefetched<'k>(bag: &Bag, keys: &[Key<'k>]) -> impl Iterator<Item = Key<'k>> {
@@ -119,7 +128,8 @@ impl Shards<'_> {
                 }
             }
             cells.widen(path, &shares, &mut concerns);
-            let found = self.referrers.find_facts(&mut self.postings, path, edits, &concerns.sets, (from, facts_max));
+            let found =
+                self.referrers.find_facts(&mut self.postings, path, edits, &concerns.sets, (from, facts_max), out)?;
             let Some(found) = found else { return Ok(Some((edits[0].shard, from))) };
             moves.map_or(Ok(()), |moves| cells.emit_moves(path, &moves, out))?;
             if from == RowId(0) && !found.is_empty() {

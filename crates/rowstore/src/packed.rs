@@ -23,6 +23,7 @@ use freshet_rows::{Codec, Field, varint};
 use crate::{StoredRow, numbers};
 
 const HEADER_BYTES: usize = 20;
+const PREFETCH_ROWS: usize = 16;
 const NULL_FIELD: &[u8] = &[0xff];
 const POWERS_OF_TEN: [i64; 10] = [1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000, 1_000_000_000];
 
@@ -263,6 +264,12 @@ fn for_each(rows: &[PackedRow], position: usize, mut visit: impl FnMut(usize, Co
     while let Some(&PackedRow { page, .. }) = rows.get(at) {
         let column = PackedPage(page).column(position);
         let mask = column.mask();
+        // A replay takes a row or two from each of thousands of pages, which do not stay cached from one column to the next.
+        if let Some(ahead) = rows.get(at + PREFETCH_ROWS) {
+            let start = ahead.page.as_ptr();
+            let offsets = [0, HEADER_BYTES + position * Column::BYTES + 8, (ahead.start + column.offset) as usize / 8];
+            offsets.into_iter().for_each(|offset| freshet_state::prefetch(start.wrapping_add(offset)));
+        }
         while at < rows.len() && rows[at].page.as_ptr() == page.as_ptr() {
             visit(at, column, rows[at].field(column, mask));
             at += 1;

@@ -9,15 +9,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::shards::slot;
 
-/// A thread goes on to another shard once its facts take this much. A larger shard would need fewer copies of dimension
-/// rows, but a shard is moved and recovered as a whole.
+/// A thread goes on to another shard once its facts and their copies of dimension rows take this much. A larger shard would need
+/// fewer copies, but a shard is moved and recovered as a whole, and its tables are compacted and indexed at one go.
 const SHARD_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Fill {
     /// Of appended facts.
     pub blocks: u64,
-    /// Of the facts that it has been given, less those that have left their window or that its own thread has retracted.
+    /// Of the facts that it has been given and of their lasting copies, less the facts
+    /// that have left their window or that its own thread has retracted.
     pub bytes: u64,
     /// If its facts have epochs, each block has a fact of this one or a later one.
     pub covered_until: u64,

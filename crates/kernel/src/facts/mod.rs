@@ -27,6 +27,8 @@ use crate::store::Store;
 
 /// About what a fact's entries in the indexes take.
 const INDEXED_FACT_BYTES: usize = 16;
+/// About what a copy of a dimension row takes. Facts that seldom share a key bring many times their own size in copies.
+const COPY_BYTES: u64 = 64;
 /// Appended facts that no key places are dealt to the workers in runs of so many.
 const DEALT_ROWS: usize = 1024;
 
@@ -157,6 +159,8 @@ impl Facts {
     }
 
     /// Tells the dimensions of these paths what some facts refer to. `shards` has that of each fact.
+    ///
+    /// Returns how many new copies the shards will keep for good.
     fn request(
         &self,
         tables: Tables,
@@ -164,7 +168,8 @@ impl Facts {
         (shards, rows): (&[Vnode], &Rows),
         references: References,
         out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
+    ) -> Result<u64, OverBudget> {
+        let mut new_copies = 0;
         let is_wanted = |column| paths.clone().any(|path| self.keys[path].columns.contains(&column));
         let columns = rows.columns(&self.shape.fact_types, is_wanted);
         for path in paths.clone() {
@@ -186,6 +191,7 @@ impl Facts {
                     let keys = keys.chunks(copies.prefetch_keys()).inspect(|keys| copies.prefetch(keys)).flatten();
                     for ((at, ..), key) in distinct.valid().zip(keys) {
                         of_key[at] = copies.get(*key).is_none().then_some(Request::FOR_GOOD);
+                        new_copies += u64::from(of_key[at].is_some());
                     }
                 }
             }
@@ -195,7 +201,7 @@ impl Facts {
             }
             messages.flush(out)?;
         }
-        Ok(())
+        Ok(new_copies)
     }
 
     /// Brings a shard into line with the plan. The kernel has stored the facts of all earlier epochs, and no others.
@@ -301,7 +307,8 @@ impl Facts {
             })?;
             let block = &Rows::Plain(rows[start..start + len].to_vec());
             start += len;
-            self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(&before), out)?;
+            let new_copies =
+                self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(&before), out)?;
             if let Some(last) = terms.get(start - 1) {
                 let entry = [*last, before.blocks, weight].map(u64::to_be_bytes);
                 tables.index(slot::EXPIRING).append(Key::new(shard, &[]), entry.as_flattened(), 1);
@@ -309,7 +316,7 @@ impl Facts {
             let last = self.first_epoch.map_or(0, |_| self.last_epoch(block));
             let covered_until = if before.blocks == 0 { last } else { last.min(before.covered_until) };
             *filler.fill(shard) = Fill { blocks: before.blocks + 1, covered_until, ..before };
-            filler.add(shard, weight as i64);
+            filler.add(shard, (weight + new_copies * COPY_BYTES) as i64);
         }
         self.open = filler.finish();
         messages.flush(out)
