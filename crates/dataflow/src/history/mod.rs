@@ -519,6 +519,30 @@ mod tests {
     }
 
     #[test]
+    fn a_whole_section_admits_what_was_forgotten_between_its_portions() {
+        let (views, vnode) = ([ViewId(1), ViewId(2)], Vnode(7));
+        let [mut first, mut next] = [(); 2].map(|()| History::default());
+        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
+        next.restart(Epoch(60), &[], &[true; freshet_protocol::VNODES + 1]);
+        let run = |history: &mut History, seconds: std::ops::RangeInclusive<u64>| {
+            for second in seconds {
+                history.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second));
+                views.iter().for_each(|view| history.record(*view, Epoch(second), &[(vnode, &[1][..], 1)]));
+                history.forget(Epoch(50));
+            }
+        };
+        run(&mut first, 1..=60);
+        let (_, mut whole) = first.begin_save(Epoch(50), Epoch(60), &[vnode], &|_| false);
+        assert!(!first.continue_save(&mut whole, &|_| false, 1));
+        run(&mut first, 61..=76);
+        assert!(first.continue_save(&mut whole, &|_| false, 1));
+        let sections = Vec::from_iter(whole.finish().map(|(_, section)| section.into()));
+        next.load(vnode, true, CheckedSections::new(&sections).unwrap());
+        assert!(next.changes(&ViewSet::from_iter(views), Epoch(9), Epoch(76)).is_none());
+        assert_eq!(next.changes(&ViewSet::from_iter(views), Epoch(10), Epoch(76)).unwrap().len(), 2 * 50);
+    }
+
+    #[test]
     fn the_next_owner_of_a_vnode_knows_that_an_epoch_was_too_large_to_record() {
         let (table, vnode, row) = (ViewId(1), Vnode(7), vec![0; 1 << 20]);
         let [mut first, mut next] = [(); 2].map(|()| History::default());

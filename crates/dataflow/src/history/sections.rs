@@ -131,7 +131,12 @@ impl History {
         }
     }
 
-    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
+    pub(super) fn save(
+        &mut self,
+        after: Epoch,
+        upto: Epoch,
+        whole: &[Vnode],
+    ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
         let (changes, mut whole) = self.begin_save(after, upto, whole, &|_| false);
         self.continue_save(&mut whole, &|_| false, u64::MAX);
         changes.finish().chain(whole.finish())
