@@ -212,10 +212,10 @@ fn play(seed: u64) -> u64 {
                 let whole: Vec<_> = VNODES.into_iter().filter(|_| rng.random_bool(0.2)).collect();
                 host.is_moving = rng.random_bool(0.5);
                 host.save(some_epoch, &whole, |state| {
-                    if rng.random_bool(0.5) {
+                    if rng.random_bool(0.25) {
                         advance(state, &mut models, rng);
                     }
-                    rng.random_bool(0.9)
+                    rng.random_bool(0.95)
                 });
                 let saved = &models[host.checkpoint.0 as usize];
                 check_some_keys(&mut host.copy, saved, host.checkpoint, rng);
