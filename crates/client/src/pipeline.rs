@@ -24,11 +24,13 @@ pub struct Pipeline {
     under_way: VecDeque<(Batch, Instant, Attempt)>,
     window: usize,
     has_lost_attempt: bool,
+    /// The batch that was last refused, and those that came after it.
+    given_up: Vec<Batch>,
 }
 
 impl Pipeline {
     pub fn new(producer: Producer) -> Pipeline {
-        Pipeline { producer, under_way: VecDeque::new(), window: 1, has_lost_attempt: false }
+        Pipeline { producer, under_way: VecDeque::new(), window: 1, has_lost_attempt: false, given_up: Vec::new() }
     }
 
     pub fn is_full(&self) -> bool {
@@ -56,12 +58,22 @@ impl Pipeline {
         let outcome = self.producer.send(&batch).await;
         if outcome.is_err() {
             self.has_lost_attempt |= matches!(attempt, Err(Error::Unavailable { .. }));
-            for (_, _, later) in self.under_way.drain(..) {
+            self.given_up = vec![batch.clone()];
+            for (batch, _, later) in self.under_way.drain(..) {
+                self.given_up.push(batch);
                 self.has_lost_attempt |=
                     !matches!(later.await, Ok(Err(Error::Refused { .. } | Error::Overloaded { .. })));
             }
         }
         outcome.map(|ack| Some((batch, ack)))
+    }
+
+    /// Goes on as another producer after a refusal, and returns the batches that were given up. `None` if the cluster has
+    /// stored the refused one after all, which a proxy that refuses it can't know.
+    pub async fn begin_again(&mut self, producer: Producer) -> Result<Option<Vec<Batch>>, Error> {
+        let Some(refused) = self.given_up.first() else { return Ok(None) };
+        let is_stored = self.producer.stored_batches(&refused.table).await? >= self.producer.next_seq;
+        Ok((!is_stored).then(|| std::mem::replace(self, Pipeline::new(producer)).given_up))
     }
 
     /// Whether a batch that has failed, or was given up, may be stored all the same.

@@ -6,12 +6,14 @@ mod local;
 mod naming;
 mod object;
 mod parquet;
+mod smaller;
 mod text;
 
-use std::{collections::BTreeSet, path::Path};
+use std::collections::{BTreeSet, VecDeque};
+use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use freshet_client::{Batch, Epoch, Format, Pipeline, Producer};
+use freshet_client::{Batch, Client, Epoch, Error, Format, Pipeline, Producer};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use tokio::io::AsyncRead;
 
@@ -21,6 +23,8 @@ use crate::{gateways, process::print};
 
 /// The size of a batch. It is well under a gateway's limit, and a named load can be resumed only with the same one.
 const BATCH_BYTES: usize = 16 * 1024 * 1024;
+/// A batch that is refused as too large is cut again, unless its parts would be smaller than this.
+const BATCH_BYTES_MIN: usize = 1024;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -37,11 +41,18 @@ pub struct Flags {
     /// Name this load, so that running it again with the same files sends only what is missing
     #[arg(long, requires = "paths")]
     producer: Option<String>,
+    /// Send batches of about this many KiB [default: 16384, and without --producer less after the status 413]
+    #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u16).range(1..=16384))]
+    batch_kib: Option<u16>,
     #[command(flatten)]
     gateways: gateways::Flags,
 }
 
 impl Flags {
+    fn batch_bytes(&self) -> usize {
+        self.batch_kib.map_or(BATCH_BYTES, |size| 1024 * usize::from(size))
+    }
+
     fn format_of(&self, file: &files::File) -> Format {
         let extension = Path::new(&file.name).extension().unwrap_or_default().to_string_lossy().to_lowercase();
         // Reading these as CSV gets them a message about their separator.
@@ -59,13 +70,12 @@ pub async fn run(flags: Flags) -> Result<()> {
     let client = flags.gateways.client()?;
     // A producer waits out any outage, but a wrong address should fail at once.
     client.status().await?;
-    let unnamed = || Producer::new(client.clone(), format!("ingest-{:016x}", rand::random::<u64>()));
     let (named, producer, stored_batches) = match &flags.producer {
         Some(name) => {
             let (named, producer, stored_batches) = Named::begin(client.clone(), name, &flags, &mut files).await?;
             (Some(named), producer, stored_batches)
         }
-        None => (None, unnamed(), 0),
+        None => (None, unnamed(&client), 0),
     };
     let progress = match files.iter().map(|file| file.bytes).sum() {
         0 => ProgressBar::hidden(),
@@ -76,8 +86,12 @@ pub async fn run(flags: Flags) -> Result<()> {
         flags: &flags,
         named,
         pipeline: Pipeline::new(producer),
-        headers: unnamed(),
+        headers: unnamed(&client),
+        client,
+        batch_bytes: flags.batch_bytes(),
+        unsent: VecDeque::new(),
         stored_batches,
+        format: flags.format.unwrap_or(Format::Ndjson),
         partitions: Vec::new(),
         warnings: BTreeSet::new(),
         progress,
@@ -87,7 +101,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         epoch: 0,
     };
     if files.is_empty() {
-        let format = flags.format.unwrap_or(Format::Ndjson);
+        let format = load.format;
         ensure!(format != Format::Parquet, "Parquet can't be read from a pipe; give a file");
         let read = load.text(Cutter::new(tokio::io::stdin(), format, true).await?).await;
         load.finish().await.and(read)?;
@@ -115,16 +129,25 @@ pub async fn run(flags: Flags) -> Result<()> {
     }
 }
 
-/// One run of the command. All its files are sent by one producer.
+fn unnamed(client: &Client) -> Producer {
+    Producer::new(client.clone(), format!("ingest-{:016x}", rand::random::<u64>()))
+}
+
+/// One run of the command.
 struct Load<'a> {
     flags: &'a Flags,
     named: Option<Named<'a>>,
     pipeline: Pipeline,
     /// Has a gateway check the header of a CSV file without rows. Such a file counts for none of the load's batches.
     headers: Producer,
+    client: Client,
+    batch_bytes: usize,
+    /// The bodies of the batches that wait for room in the pipeline.
+    unsent: VecDeque<Vec<u8>>,
     /// How many of the coming batches an earlier run has stored.
     stored_batches: u64,
     /// Those of the file that is being sent.
+    format: Format,
     partitions: Vec<(String, String)>,
     /// The gateways' warnings that have been shown.
     warnings: BTreeSet<String>,
@@ -139,12 +162,12 @@ struct Load<'a> {
 impl Load<'_> {
     async fn file(&mut self, file: &files::File) -> Result<()> {
         let format = self.flags.format_of(file);
-        self.partitions = file.partitions();
+        (self.format, self.partitions) = (format, file.partitions());
         let (contents, start) = (file.open().await?, self.progress.position());
         if format == Format::Parquet {
             let mut cutter = parquet::Cutter::new(contents).await?;
             while let Some(body) = cutter.next_batch().await? {
-                self.send(Format::Arrow, body).await?;
+                self.send(body).await?;
                 self.progress.set_position(start + (cutter.progress() * file.bytes as f64) as u64);
             }
         } else {
@@ -169,7 +192,7 @@ impl Load<'_> {
         let mut has_rows = false;
         while let Some(body) = cutter.next_batch().await? {
             let bytes = body.len() as u64;
-            self.send(cutter.format, body).await?;
+            self.send(body).await?;
             // The next rows may be long in coming, and a refusal must not wait for them.
             if cutter.is_pipe && bytes < BATCH_BYTES as u64 {
                 self.finish().await?;
@@ -185,33 +208,68 @@ impl Load<'_> {
         Ok(())
     }
 
-    async fn send(&mut self, format: Format, body: Vec<u8>) -> Result<()> {
-        if let Some(named) = self.named.as_mut().filter(|named| named.batches_to_skip > 0) {
-            named.batches_to_skip -= 1;
-            named.pass(&body, &self.partitions);
-            return Ok(());
+    async fn send(&mut self, body: Vec<u8>) -> Result<()> {
+        for body in smaller::cut(self.format, body, self.batch_bytes).await? {
+            if let Some(named) = self.named.as_mut().filter(|named| named.batches_to_skip > 0) {
+                named.batches_to_skip -= 1;
+                named.pass(&body, &self.partitions);
+            } else {
+                self.unsent.push_back(body);
+            }
         }
-        let batch = Batch {
-            delete: self.flags.delete,
-            defaults: self.partitions.clone(),
-            ..Batch::new(&self.flags.table, format, body)
-        };
-        while self.pipeline.is_full() {
+        while !self.fill_pipeline() {
             self.await_oldest().await?;
         }
-        self.pipeline.push(batch);
         Ok(())
+    }
+
+    /// Returns whether it had room for all unsent batches.
+    fn fill_pipeline(&mut self) -> bool {
+        let format = if self.format == Format::Parquet { Format::Arrow } else { self.format };
+        while !self.pipeline.is_full()
+            && let Some(body) = self.unsent.pop_front()
+        {
+            let batch = Batch::new(&self.flags.table, format, body);
+            self.pipeline.push(Batch { delete: self.flags.delete, defaults: self.partitions.clone(), ..batch });
+        }
+        self.unsent.is_empty()
     }
 
     /// Waits until all batches so far are stored.
     async fn finish(&mut self) -> Result<()> {
-        while self.await_oldest().await? {}
+        while self.await_oldest().await? {
+            self.fill_pipeline();
+        }
         Ok(())
+    }
+
+    /// After a batch was refused as too large, cuts it and all later ones into smaller ones. Tells whether that was possible.
+    async fn send_less(&mut self) -> Result<bool> {
+        let Some(given_up) = self.pipeline.begin_again(unnamed(&self.client)).await? else { return Ok(false) };
+        self.batch_bytes = self.batch_bytes.min(given_up[0].body.len()) / 3;
+        if self.batch_bytes < BATCH_BYTES_MIN {
+            return Ok(false);
+        }
+        for body in given_up.into_iter().map(|batch| batch.body.into()).chain(std::mem::take(&mut self.unsent)) {
+            self.unsent.extend(smaller::cut(self.format, body, self.batch_bytes).await?);
+        }
+        Ok(true)
     }
 
     /// Returns whether any batch was under way.
     async fn await_oldest(&mut self) -> Result<bool> {
-        let stored = self.pipeline.pop().await.map_err(|error| match self.rows {
+        let mut stored = self.pipeline.pop().await;
+        if let Err(Error::Refused { status: 413, refusal }) = &mut stored
+            && self.format != Format::Arrow
+        {
+            if self.named.is_some() {
+                // Its batches are numbered, so a later run must cut them in the same places.
+                refusal.hint = Some("Run the load again with a --batch-kib that is well under the limit.".into());
+            } else if self.send_less().await.inspect_err(|_| self.unsent.clear())? {
+                return Ok(true);
+            }
+        }
+        let stored = stored.inspect_err(|_| self.unsent.clear()).map_err(|error| match self.rows {
             0 => anyhow!(error),
             rows => anyhow!(error).context(format!("{rows} rows are stored, but the next batch was refused")),
         })?;

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::files::File;
-use super::{Cutter, Flags, parquet};
+use super::{Cutter, Flags, parquet, smaller};
 
 const TAKEN: u64 = 1;
 const HAS_FAILED: u64 = 2;
@@ -49,6 +49,9 @@ impl<'a> Named<'a> {
         let mut load =
             Named { client, flags, name: format!("{name:?}"), target, digest: Xxh3::new(), batches_to_skip: 0 };
         let mut description = format!("rows {}", load.target);
+        if let Some(size) = flags.batch_kib {
+            description += &format!(" {size} KiB");
+        }
         for file in files.iter_mut() {
             let digest = file.digest().with_context(|| format!("can't read {}", file.name))?;
             let format = flags.format_of(file);
@@ -101,18 +104,25 @@ impl<'a> Named<'a> {
     async fn checkpoints(&mut self, files: &[File]) -> Result<Vec<String>> {
         let (flags, mut names) = (self.flags, vec![self.checkpoint()]);
         for file in files {
-            let mut note = |body: Vec<u8>| {
-                self.pass(&body, &file.partitions());
-                names.push(self.checkpoint());
+            let format = flags.format_of(file);
+            let mut note = |bodies: Vec<Vec<u8>>| {
+                for body in bodies {
+                    self.pass(&body, &file.partitions());
+                    names.push(self.checkpoint());
+                }
             };
             let cut = async {
-                let (format, contents) = (flags.format_of(file), file.open().await?);
+                let contents = file.open().await?;
                 if format == Format::Parquet {
                     let mut cutter = parquet::Cutter::new(contents).await?;
-                    while cutter.next_batch().await?.map(&mut note).is_some() {}
+                    while let Some(body) = cutter.next_batch().await? {
+                        note(smaller::cut(format, body, flags.batch_bytes()).await?);
+                    }
                 } else {
                     let mut cutter = Cutter::new(contents, format, false).await?;
-                    while cutter.next_batch().await?.map(&mut note).is_some() {}
+                    while let Some(body) = cutter.next_batch().await? {
+                        note(smaller::cut(format, body, flags.batch_bytes()).await?);
+                    }
                 }
                 anyhow::Ok(())
             };

@@ -22,6 +22,8 @@ pub struct Cutter<R> {
     input: BufReader<R>,
     pub format: Format,
     pub is_pipe: bool,
+    /// A batch ends with the row that brings it to this size.
+    pub batch_bytes: usize,
     /// CSV's first line, which every batch repeats.
     pub header: Vec<u8>,
     /// The start of a row whose end has not arrived yet.
@@ -38,8 +40,18 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
     pub async fn new(input: R, format: Format, is_pipe: bool) -> Result<Self> {
         let (input, (header, partial, row_ends, line_breaks, unchecked)) =
             (BufReader::with_capacity(256 * 1024, input), Default::default());
-        let mut cutter =
-            Cutter { input, format, is_pipe, header, partial, row_ends, line_breaks, unchecked, follows_return: false };
+        let mut cutter = Cutter {
+            input,
+            format,
+            is_pipe,
+            batch_bytes: BATCH_BYTES,
+            header,
+            partial,
+            row_ends,
+            line_breaks,
+            unchecked,
+            follows_return: false,
+        };
         if format != Format::Arrow {
             // Cutting such a file into rows would fail first, and for another reason.
             check_head(freshet_formats::Format::Csv, cutter.input.fill_buf().await?)?;
@@ -58,7 +70,7 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
         let mut body = self.header.clone();
         body.append(&mut self.next_row().await?);
         let deadline = Instant::now() + LINGER;
-        while body.len() < BATCH_BYTES {
+        while body.len() < self.batch_bytes {
             self.take_buffered_lines(&mut body);
             let row = match self.is_pipe {
                 true => timeout_at(deadline, self.next_row()).await.unwrap_or(Ok(Vec::new()))?,
@@ -75,7 +87,7 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
     /// Moves NDJSON's whole rows from the buffer at once, as far as they leave the batch short of full.
     fn take_buffered_lines(&mut self, body: &mut Vec<u8>) {
         let buffered = self.input.buffer();
-        let fitting = &buffered[..buffered.len().min(BATCH_BYTES - 1 - body.len())];
+        let fitting = &buffered[..buffered.len().min(self.batch_bytes - 1 - body.len())];
         if self.format == Format::Ndjson
             && let Some(last) = fitting.iter().rposition(|byte| *byte == b'\n')
         {
