@@ -26,6 +26,7 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::kafka::oauth::exchange_password;
 pub use self::kafka::{avro_to_json, protobuf_to_json};
 pub use self::postgres::connect as connect_to_postgres;
 

@@ -51,7 +51,7 @@ fn imported_enums_are_ordered_as_in_postgresql() {
 }
 
 #[test]
-fn a_kafka_table_renews_its_oauth_token() {
+fn a_kafka_table_and_a_sink_renew_their_oauth_tokens() {
     check("named_sources.py", "oauth");
 }
 

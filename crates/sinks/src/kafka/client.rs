@@ -1,17 +1,20 @@
 //! Connects to the brokers with librdkafka, whose calls block.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use freshet_plan::KafkaSink;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::client::Client;
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, DeliveryResult};
 use rdkafka::producer::ProducerContext;
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 
+use super::oauth::Token;
 use crate::destination::Target;
 
 /// How long any one call may take.
@@ -50,20 +53,44 @@ impl ProducerContext for LastError {
 pub struct Brokers {
     pub config: ClientConfig,
     pub last_error: LastError,
+    token: Option<Token>,
+}
+
+/// The sink's settings, with its secrets as they are now.
+async fn settings(target: &Target<'_>, to: &KafkaSink) -> Result<BTreeMap<String, String>> {
+    let mut settings = to.settings.clone();
+    for (setting, secret) in &to.secrets {
+        settings.insert(setting.clone(), target.context.secret(secret).await.map_err(anyhow::Error::msg)?);
+    }
+    Ok(settings)
 }
 
 impl Brokers {
     pub async fn new(target: &Target<'_>, to: &KafkaSink) -> Result<Brokers> {
-        let mut config = ClientConfig::from_iter(to.settings.clone());
-        for (setting, secret) in &to.secrets {
-            config.set(setting, target.context.secret(secret).await.map_err(anyhow::Error::msg)?);
-        }
+        let mut settings = settings(target, to).await?;
+        let token = Token::fetch(settings.clone()).await?;
+        settings.retain(|name, _| !name.starts_with("sasl.oauthbearer."));
+        let mut config = ClientConfig::from_iter(settings);
         config.set("client.id", "freshet").set("allow.auto.create.topics", "false");
         if !to.settings.contains_key("ssl.ca.pem") {
             // OpenSSL is compiled in, and does not know where this system keeps its certificates.
             config.set("ssl.ca.location", "probe");
         }
-        Ok(Brokers { config, last_error: LastError::default() })
+        Ok(Brokers { config, last_error: LastError::default(), token })
+    }
+
+    /// Gives a client the token that it needs, if it needs one.
+    pub fn authorize(&self, client: &Client<LastError>) -> Result<()> {
+        self.token.as_ref().map_or(Ok(()), |token| token.give_to(client))
+    }
+
+    /// Gives a client that lives long its next token, if that is due.
+    pub async fn renew_token(&mut self, target: &Target<'_>, to: &KafkaSink, client: &Client<LastError>) -> Result<()> {
+        if self.token.as_ref().is_some_and(Token::is_due) {
+            self.token = Token::fetch(settings(target, to).await?).await?;
+            self.authorize(client)?;
+        }
+        Ok(())
     }
 
     /// Runs blocking calls on another thread.
@@ -90,7 +117,10 @@ impl Brokers {
             .set("enable.partition.eof", "true")
             .set("queued.max.messages.kbytes", "8192")
             .set("fetch.wait.max.ms", "50");
-        Ok(config.set("fetch.queue.backoff.ms", "10").create_with_context(self.last_error.clone())?)
+        let consumer: BaseConsumer<_> =
+            config.set("fetch.queue.backoff.ms", "10").create_with_context(self.last_error.clone())?;
+        self.authorize(consumer.client())?;
+        Ok(consumer)
     }
 
     /// The numbers of a topic's partitions. There are none if it does not exist.
@@ -124,6 +154,7 @@ impl Brokers {
             NewTopic { config: settings.to_vec(), ..NewTopic::new(name, partitions, TopicReplication::Fixed(-1)) };
         let options = AdminOptions::new().request_timeout(Some(WAIT_MAX)).validate_only(only_checks);
         let admin: AdminClient<_> = self.config.create_with_context(self.last_error.clone())?;
+        self.authorize(admin.inner())?;
         let created = admin.create_topics([&topic], &options);
         match created.await?.pop() {
             Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {

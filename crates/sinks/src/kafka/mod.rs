@@ -8,6 +8,7 @@
 
 mod avro;
 mod client;
+mod oauth;
 mod records;
 
 use std::collections::HashSet;
@@ -39,7 +40,7 @@ const KEY_BYTES: usize = 64;
 
 pub struct Kafka<'a> {
     target: &'a Target<'a>,
-    topic: &'a str,
+    to: &'a KafkaSink,
     brokers: Brokers,
     producer: Arc<ThreadedProducer<LastError>>,
     encoder: Encoder<'a>,
@@ -101,7 +102,8 @@ impl<'a> Kafka<'a> {
         // The topic's own limit decides which records are too large.
         config.set("message.max.bytes", "16777216").set("batch.size", "500000");
         let producer: Arc<ThreadedProducer<_>> = Arc::new(config.create_with_context(brokers.last_error.clone())?);
-        let mut kafka = Kafka { target, topic: &to.topic, brokers, producer, encoder, transaction: None };
+        brokers.authorize(producer.client())?;
+        let mut kafka = Kafka { target, to, brokers, producer, encoder, transaction: None };
         // A run that another has taken over from must not fence that one in turn.
         target.check_not_superseded(last_receipt(&kafka.brokers, target, &to.topic, false).await?.as_ref())?;
         kafka.call(|producer| producer.init_transactions(WAIT_MAX)).await?;
@@ -125,6 +127,7 @@ impl<'a> Kafka<'a> {
 
     async fn send(&mut self, mut record: BaseRecord<'_, [u8], [u8]>) -> Result<()> {
         if self.transaction.is_none() {
+            self.brokers.renew_token(self.target, self.to, self.producer.client()).await?;
             self.call(|producer| producer.begin_transaction()).await?;
             self.transaction = Some(Instant::now());
         }
@@ -161,7 +164,7 @@ impl<'a> Kafka<'a> {
 
     /// Writes a tombstone for each key that has a value. It writes no receipt, since doing it again is harmless.
     async fn delete_all_keys(&mut self) -> Result<()> {
-        let ((found, mut lists), topic, brokers) = (mpsc::channel(1), self.topic.to_owned(), self.brokers.clone());
+        let ((found, mut lists), topic, brokers) = (mpsc::channel(1), self.to.topic.clone(), self.brokers.clone());
         let read = brokers.run(move |brokers| {
             let (mut keys, mut bytes) = (HashSet::new(), 0);
             brokers.read_topic(&topic, true, |record| {
@@ -181,7 +184,7 @@ impl<'a> Kafka<'a> {
         let delete = async move {
             while let Some(keys) = lists.recv().await {
                 for key in keys {
-                    self.send(BaseRecord::to(self.topic).key(&key[..])).await?;
+                    self.send(BaseRecord::to(&self.to.topic).key(&key[..])).await?;
                 }
                 self.end_transaction().await?;
             }
@@ -195,7 +198,7 @@ impl Destination for Kafka<'_> {
     async fn write(&mut self, chunk: &Chunk<'_>) -> Result<()> {
         for Record { id, key, value } in self.encoder.encode(chunk)? {
             let headers = OwnedHeaders::new_with_capacity(1).insert(Header { key: "freshet-id", value: Some(&id) });
-            let record = BaseRecord::to(self.topic).headers(headers);
+            let record = BaseRecord::to(&self.to.topic).headers(headers);
             self.send(BaseRecord { key: key.as_deref(), payload: value.as_deref(), ..record }).await?;
         }
         let is_due = self.transaction.is_some_and(|began| began.elapsed() > TRANSACTION_TIME);
@@ -207,8 +210,8 @@ impl Destination for Kafka<'_> {
         if self.transaction.is_none() && self.target.known().commits > 0 {
             return Ok(());
         }
-        let (key, receipt) = (identity(self.target, self.topic), self.target.receipt(position));
-        let (receipts, value) = (receipts_topic(self.topic), serde_json::to_vec(&receipt)?);
+        let (key, receipt) = (identity(self.target, &self.to.topic), self.target.receipt(position));
+        let (receipts, value) = (receipts_topic(&self.to.topic), serde_json::to_vec(&receipt)?);
         self.send(BaseRecord::to(&receipts).partition(0).key(key.as_bytes()).payload(&value[..])).await?;
         self.end_transaction().await?;
         self.target.advance(position, receipt.commits);

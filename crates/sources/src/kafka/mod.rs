@@ -18,7 +18,7 @@ mod debezium;
 mod feed;
 mod fields;
 mod included;
-mod oauth;
+pub(crate) mod oauth;
 mod position;
 mod protobuf;
 mod reader;

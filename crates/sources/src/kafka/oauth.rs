@@ -17,7 +17,7 @@ struct Answer {
 }
 
 /// Replaces the password among a client's settings with a token. Returns after how long the next one is due.
-pub(super) async fn exchange_password(settings: &mut BTreeMap<String, String>, url: &str) -> Result<Duration, String> {
+pub async fn exchange_password(settings: &mut BTreeMap<String, String>, url: &str) -> Result<Duration, String> {
     let answer = ask(settings, url).await.map_err(|why| format!("the token endpoint at {url} fails: {why}"))?;
     settings.insert("sasl.password".to_owned(), answer.access_token);
     Ok(Duration::from_secs(answer.expires_in.unwrap_or(LIFETIME_SECONDS).max(1).into()) * 3 / 4)

@@ -107,7 +107,6 @@ fn destination(options: &mut Options, only_inserts: bool) -> Result<SinkDestinat
         parquet(&path).map(SinkDestination::Parquet)
     } else if options.keys().any(|name| name.starts_with("kafka_")) {
         let source::Topic { topic, settings, secrets, registry } = source::topic(options, "a sink to Kafka")?;
-        crate::error::refuse(settings.contains_key(freshet_plan::KafkaSource::TOKEN_URL), "OAUTHBEARER in a sink")?;
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
         let (most, reserved) = (KafkaSink::TOPIC_LENGTH_MAX, KafkaSink::RECEIPTS_PREFIX);
         let complaint = format!("a kafka_topic has up to {most} letters, digits, dots, dashes and underscores");

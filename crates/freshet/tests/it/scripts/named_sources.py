@@ -356,7 +356,7 @@ def guard(client, broker, tokens):
             elif key == 36:
                 login = re.search(rb"n,,\x01auth=Bearer ([\d.]+)\x01pool=p\x01\x01$", request)
                 tokens.add(expiry := float(login[1]) if login else 0)
-                answer = request[4:8] + (bytes(8) if login else bytes(7) + b"\x02{}")
+                answer = request[4:8] + (bytes(8) if login else bytes(7) + b"\x02{}") + bytes(8 * request[3])
             elif key == 18 or time.time() < expiry or b"freshet" not in request:
                 server.sendall(len(request).to_bytes(4) + request)
                 answer = answers.read(int.from_bytes(answers.read(4)))
@@ -377,19 +377,23 @@ def oauth():
         spawn(accept)
         Path(secrets, "app").write_text("sesame")
         manager, producer = admin.AdminClient({"bootstrap.servers": address}), Producer({"bootstrap.servers": address})
-        manager.create_topics([admin.NewTopic("t", 1, 1)])["t"].result()
-        create = f"""CREATE SOURCE bus WITH (kafka_brokers = '{address}', kafka_security_protocol = 'SASL_PLAINTEXT',
+        for topic in "tu":
+            manager.create_topics([admin.NewTopic(topic, 1, 1)])[topic].result()
+        login = f"""kafka_brokers = '{address}', kafka_security_protocol = 'SASL_PLAINTEXT',
             kafka_sasl_mechanism = 'OAUTHBEARER', kafka_sasl_username = 'app', kafka_sasl_password_secret = 'app',
-            kafka_oauth_token_url = '{issuer.url}', kafka_oauth_scope = 'a b', kafka_oauth_extensions = 'pool=p');
-            CREATE TABLE t (n INT) FROM bus TOPIC 't'"""
+            kafka_oauth_token_url = '{issuer.url}', kafka_oauth_scope = 'a b', kafka_oauth_extensions = 'pool=p'"""
+        create = f"CREATE SOURCE bus WITH ({login}); CREATE TABLE t (n INT) FROM bus TOPIC 't'"
         with rig.Cluster(flags={"gateway": ["--secrets", secrets]}) as cluster:
             assert refusal(cluster, create.replace("pool=p", "pool=q")) == "28P01"
             assert refusal(cluster, create.replace("'a b'", "'c'")) == "08001"
             cluster.run(create)
+            cluster.run(f"""CREATE MATERIALIZED VIEW v AS TABLE t; CREATE SINK s FROM v WITH ({login}, kafka_topic = 'u', emit = 'inserts');
+                CREATE TABLE u (n INT) WITH ({login}, kafka_topic = 'u')""")
             for number in range(150):
                 producer.produce("t", json.dumps({"n": number}))
                 time.sleep(0.1)
             comes_to(cluster, "SELECT count(*), count(DISTINCT n) FROM t", [[150, 150]])
+            comes_to(cluster, "SELECT count(DISTINCT n) FROM u", [[150]])
             assert len(tokens) >= 5 and "can't read topic" not in "".join(log.read_text() for log in cluster.folder.glob("*.log"))
 
 
