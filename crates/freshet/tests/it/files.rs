@@ -5,6 +5,8 @@ use std::path::Path;
 use freshet_client::{Batch, Format, Producer};
 use object_store::{ObjectStoreExt, aws::AmazonS3Builder};
 use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::s3::S3;
 use crate::support::{cluster, fails, freshet, succeeds, until_rows};
@@ -139,4 +141,48 @@ async fn what_pandas_keeps_only_in_a_schema_is_not_dropped() {
             None => assert!(succeeds(&mut ingest).starts_with("1 row")),
         }
     }
+}
+
+/// Passes one request on to the gateway, unless its body is over 100,000 bytes.
+async fn proxy(client: TcpStream, gateway: String) -> std::io::Result<()> {
+    let (mut client, mut head) = (BufReader::new(client), String::new());
+    while client.read_line(&mut head).await? > 2 {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    let mut body = vec![0; length.unwrap_or(0)];
+    client.read_exact(&mut body).await?;
+    if body.len() > 100_000 {
+        return client.write_all(b"HTTP/1.1 413 \r\nconnection: close\r\n\r\n").await;
+    }
+    let (mut server, head) =
+        (TcpStream::connect(gateway).await?, head.replacen("\r\n", "\r\nconnection: close\r\n", 1));
+    server.write_all(&[head.as_bytes(), &body].concat()).await?;
+    tokio::io::copy(&mut server, &mut client).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_load_gets_through_a_proxy_that_limits_the_size_of_requests() {
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (id INT, note TEXT)").await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, gateway) = (listener.local_addr().unwrap(), cluster.client().gateways()[0].authority().to_owned());
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(proxy(client, gateway.clone()));
+        }
+    });
+    let csv = |note| "id,note\n".to_owned() + &String::from_iter((0..20_000).map(|id| format!("{id},\"{note}\"\n")));
+    let ingest = |name: &str, bytes: &[u8], flags: &str| {
+        let folder = write(directory.path(), &[(name, bytes)]);
+        freshet(&format!("ingest t {folder}/{name} --gateway {address}{flags}"))
+    };
+    succeeds(&mut ingest("a.csv", csv("a\n").as_bytes(), ""));
+    succeeds(&mut ingest("b.parquet", &crate::parquet::file(0..2000, &"b".repeat(200)), ""));
+
+    let (sound, flags) = (csv("c"), " --producer c --batch-kib 64");
+    assert!(fails(&mut ingest("c.csv", sound.as_bytes(), " --producer c")).contains("--batch-kib"));
+    assert!(fails(&mut ingest("c.csv", (sound.clone() + "x,\n").as_bytes(), flags)).contains("rows are stored"));
+    succeeds(&mut ingest("c.csv", sound.as_bytes(), flags));
+    let counts = json!([["a", 20_000, 20_000], ["b", 2000, 2000], ["c", 20_000, 20_000]]);
+    until_rows(&cluster, "SELECT left(note, 1), count(*), count(DISTINCT id) FROM t GROUP BY 1 ORDER BY 1", counts)
+        .await;
 }

@@ -16,7 +16,7 @@ use serde_json::json;
 use crate::s3::S3;
 use crate::support::{cluster, fails, freshet, succeeds, until_rows};
 
-fn file(ids: std::ops::Range<i64>, note: &str) -> Vec<u8> {
+pub fn file(ids: std::ops::Range<i64>, note: &str) -> Vec<u8> {
     let rows = ids.clone().count();
     let columns: [(_, ArrayRef); 5] = [
         ("span", Arc::new(DurationMillisecondArray::from_value(90_000, rows))),
