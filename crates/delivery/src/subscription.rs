@@ -3,10 +3,11 @@
 //! Each message takes it from there to the newest epoch shown, in one step and for all views together. The cursor moves
 //! only when a message is handed out, so every future here is safe to cancel.
 
+mod deltas;
 mod handover;
 mod members;
+mod snapshots;
 
-use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,18 +20,16 @@ use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 use freshet_uplink::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::deltas::{DEFERRAL_DELAY, Prepared};
 use self::handover::Handover;
-use crate::channel::{Channel, Found, Shortage, State, Unheld};
-use crate::deferred::{self, Unloaded};
+use crate::channel::Channel;
 use crate::delta::Filter;
 use crate::live::{Following, Need};
 use crate::origin::{Origin, Renewal};
 use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::polls::RoomWait;
-use crate::recall::SPARING;
-use crate::relay::{self, Readiness, Relay};
-use crate::ring::{Coverage, End};
-use crate::{Body, Deferred, Delta, InError, Message, Reason, Shared, Snapshot};
+use crate::ring::End;
+use crate::{Body, InError, Message, Reason, Shared};
 
 /// After this long without news, the next turn brings a `progress`: so within a second of the last message.
 const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
@@ -40,14 +39,6 @@ const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 const ABSENCE_MIN: Duration = Duration::from_secs(1);
 /// For the coordinator to confirm a drop. The subscriber gets her `progress` in time all the same, and it is asked again.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(100);
-/// A subscriber whose next delta has not fitted for this long gets it one view at a time. She may otherwise wait for ever,
-/// for memory that the deltas of her own other views hold.
-const DEFERRAL_DELAY: Duration = Duration::from_secs(2);
-/// If there has been no room for this long, and the workers do not keep the changes either, she gets a snapshot.
-const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
-/// So she does if there has been no room even for one view's changes for this long. Live queries may hold it for good.
-const DEFERRED_WAIT_MAX: Duration = Duration::from_secs(30);
-
 #[derive(Clone)]
 pub(crate) struct Followed {
     /// As the subscriber asked for it.
@@ -111,16 +102,6 @@ pub struct Subscription {
     handover: Option<Box<Handover>>,
     subqueries: Option<Box<members::Subqueries>>,
     ticket: Ticket,
-}
-
-/// A delta of `after + 1 ..= upto`, as [`Body::Delta`] has it.
-struct Prepared {
-    after: Epoch,
-    upto: Epoch,
-    deltas: VecDeque<(Name, Arc<Delta>)>,
-    deferred: VecDeque<(Name, Deferred)>,
-    errors: Vec<InError>,
-    since: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -523,311 +504,6 @@ impl Subscription {
         })
     }
 
-    async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
-        let has_end = || self.followed.iter().any(|followed| followed.end().is_some());
-        if after < upto && self.is_skipped(upto) && !has_end() {
-            return Step::Idle;
-        }
-        let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
-        let (mut errors, mut deferred, mut is_cut_short) = (Vec::new(), VecDeque::new(), false);
-        let mut is_cramped =
-            self.cramped_since.is_some_and(|since| (DEFERRAL_DELAY..ROOM_WAIT_MAX).contains(&since.elapsed()));
-        while after < upto
-            && let Some(followed) = rest.next()
-        {
-            if let Some(provided) = followed.provide(Need::Changes(after, upto)) {
-                lacking = Some(provided);
-                continue;
-            }
-            let mut state = followed.output().state();
-            if followed.live.is_some()
-                && state.ring.head() < upto
-                && state.ring.coverage(after) == Coverage::Held
-                && state.ring.end().is_none()
-            {
-                // The query goes on only once she has taken these changes.
-                (upto, is_cut_short) = (state.ring.head(), true);
-                (found, errors, lacking, rest) = (Vec::new(), Vec::new(), None, self.followed.iter());
-                deferred.clear();
-                continue;
-            }
-            let taken = match self.make_room(followed, &mut state, after, upto, is_cramped) {
-                Ok(()) => self.take(followed, &mut state, after, upto),
-                Err(Shortage::Deferred(epoch)) if is_cramped => {
-                    if state.ring.error_at(upto).is_none() {
-                        let part = Deferred::new(&self.shared, &followed.channel, &mut state, epoch, &followed.filter);
-                        deferred.push_back((followed.name.clone(), part));
-                    }
-                    Taken::Changes(None)
-                }
-                Err(Shortage::Deferred(_)) => {
-                    is_cramped = true;
-                    (found, errors, lacking, rest) = (Vec::new(), Vec::new(), None, self.followed.iter());
-                    continue;
-                }
-                Err(Shortage::Full) => {
-                    if self.cramped_since.get_or_insert_with(Instant::now).elapsed() < ROOM_WAIT_MAX {
-                        return Step::Idle;
-                    }
-                    (self.position, self.cramped_since) = (Position::Stranded(after), None);
-                    return Step::Again;
-                }
-                Err(Shortage::TooLarge(nearer)) => {
-                    (upto, found, errors, lacking, rest) = (nearer, Vec::new(), Vec::new(), None, self.followed.iter());
-                    deferred.clear();
-                    continue;
-                }
-            };
-            match taken {
-                Taken::Changes(changes) => match (state.ring.error_at(after), state.ring.error_at(upto)) {
-                    (None, None) => found.extend(changes.map(|changes| (followed, changes))),
-                    // She has missed the view's rows while it was in error.
-                    (Some(_), now) if now.is_none() || matches!(self.position, Position::Resumed(_)) => {
-                        self.position = Position::Stranded(after);
-                        return Step::Again;
-                    }
-                    (before, now) => {
-                        let [before, now] =
-                            [before, now].map(|error| error.map(|error| self.in_error(followed, error)));
-                        errors.extend(now.filter(|now| before.is_none_or(|before| before.error != now.error)));
-                    }
-                },
-                Taken::Lacking(recalled) => lacking = Some(recalled),
-                Taken::Ended(end) if end.last <= after => return ending(end.failure, after),
-                // Go as far as all the views are good, and end with the next message.
-                Taken::Ended(end) => {
-                    upto = end.last;
-                    found.clear();
-                    errors.clear();
-                    deferred.clear();
-                    lacking = None;
-                    rest = self.followed.iter();
-                }
-                Taken::Lost => {
-                    self.position = Position::Stranded(after);
-                    return Step::Again;
-                }
-            }
-        }
-        if after >= upto || lacking.is_some() {
-            return lacking.map_or(Step::Idle, Step::Lacking);
-        }
-        let has_other_members = match &mut self.subqueries {
-            Some(subqueries) => match Box::pin(subqueries.differ_at(upto)).await {
-                Ok(differ) => differ,
-                Err(wait) => return wait,
-            },
-            None => false,
-        };
-        if has_other_members || self.is_skipped(upto) {
-            // The delta has been cut short there.
-            self.position = Position::Stranded(after);
-            return Step::Again;
-        }
-        let mut deltas = VecDeque::new();
-        for (followed, changes) in found {
-            let Some(delta) = changes.net(followed.output(), &followed.filter).await else { continue };
-            deltas.extend(delta.visible().await.map(|delta| (followed.name.clone(), delta)));
-        }
-        let since = self.deferred_since.take().unwrap_or_else(Instant::now);
-        let prepared = Prepared { after, upto, deltas, deferred, errors, since };
-        if prepared.deferred.is_empty() {
-            self.was_cut_short = is_cut_short;
-            return self.begin(prepared);
-        }
-        self.prepared = Some(prepared.into());
-        Step::Again
-    }
-
-    async fn begin_prepared(&mut self) -> Step {
-        let prepared = self.prepared.as_mut().expect("a delta is prepared");
-        match deferred::load_first(&mut prepared.deferred).await {
-            Ok(first) => {
-                let mut prepared = self.prepared.take().expect("it was just there");
-                prepared.deltas.extend(first);
-                self.was_cut_short = true;
-                self.begin(*prepared)
-            }
-            Err(Unloaded::Unanswered(answer)) => Step::Lacking(answer),
-            Err(Unloaded::NoRoom) if prepared.since.elapsed() < DEFERRED_WAIT_MAX => Step::Idle,
-            // The workers may only have been silent, or the view may have moved. They are asked afresh.
-            Err(Unloaded::Lost) if prepared.since.elapsed() > DEFERRAL_DELAY => {
-                self.prepared = None;
-                Step::Idle
-            }
-            Err(Unloaded::NoRoom | Unloaded::Lost) => {
-                let after = prepared.after;
-                self.prepared = None;
-                // The rings may have the changes, and room may yet be found for their deltas.
-                if self.cramped_since.is_some_and(|since| since.elapsed() < ROOM_WAIT_MAX) {
-                    return Step::Idle;
-                }
-                (self.position, self.cramped_since) = (Position::Stranded(after), None);
-                Step::Again
-            }
-        }
-    }
-
-    fn begin(&mut self, Prepared { after, upto, deltas, deferred, errors, .. }: Prepared) -> Step {
-        self.cramped_since = None;
-        if deltas.is_empty() && errors.is_empty() {
-            return Step::Say(upto, Body::Progress);
-        }
-        Step::Say(upto, Body::Delta { after: self.public(after), deltas, deferred, errors })
-    }
-
-    async fn hand_over_or_snapshot(&mut self, held: Epoch, shown: Sealed) -> Step {
-        let after_swap = self.exists_at(&shown).then(|| shown.clone());
-        let step = match &mut self.handover {
-            Some(handover) => Box::pin(handover.step(held, after_swap)).await,
-            None => None,
-        };
-        self.handover.take_if(|_| matches!(step, None | Some(Step::Say(..))));
-        match step {
-            Some(step) => step,
-            None => self.snapshot(held, shown).await,
-        }
-    }
-
-    /// A snapshot of the newest epoch shown, or else of an older one that is later than `least`.
-    async fn snapshot(&mut self, least: Epoch, shown: Sealed) -> Step {
-        // A view whose changes never fit would otherwise have no snapshot at all, since each base is overtaken while it is read.
-        let overtaken = self.overtaken_base().and_then(|epoch| self.shared.uplink.cluster().at_or_before(epoch));
-        if let Some(older) = overtaken.filter(|older| least < older.epoch && older.epoch < shown.epoch)
-            && !self.needs_relay
-            && self.subqueries.is_none()
-            && let Ok(snapshot @ Step::Say(..)) = self.snapshot_at(least, older).await
-        {
-            return snapshot;
-        }
-        match self.snapshot_at(least, shown).await {
-            Ok(step) => {
-                self.needs_relay &= !matches!(step, Step::Say(..));
-                step
-            }
-            Err(TooLarge) if std::mem::replace(&mut self.needs_relay, true) => Step::Idle,
-            Err(TooLarge) => Step::Again,
-        }
-    }
-
-    /// The epoch of a base that can't be brought forward, because the changes since then are lost or too many.
-    fn overtaken_base(&self) -> Option<Epoch> {
-        self.followed.iter().filter(|followed| followed.live.is_none()).find_map(|followed| {
-            let state = followed.channel.state();
-            let (Ok(base), _) = state.base.as_ref()? else { return None };
-            state.has_overtaken(&self.shared.memory, base.epoch).then_some(base.epoch)
-        })
-    }
-
-    async fn snapshot_at(&self, least: Epoch, visible: Sealed) -> Result<Step, TooLarge> {
-        if let Some(end) = self.followed.iter().find_map(Followed::end) {
-            return Ok(ending(end.failure, least));
-        }
-        if visible.epoch < least || !self.exists_at(&visible) || self.is_skipped(visible.epoch) {
-            return Ok(Step::Idle);
-        }
-        let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), self.unfit().to_vec(), None, false);
-        let mut is_too_early = false;
-        for followed in &self.followed {
-            if let Some(provided) = followed.provide(Need::Snapshot(visible.epoch)) {
-                lacking = Some(provided);
-                continue;
-            }
-            let mut state = followed.output().state();
-            if self.needs_relay && followed.live.is_none() && state.ring.error_at(visible.epoch).is_none() {
-                match relay::prepare(&self.shared, &mut state, visible.epoch) {
-                    Readiness::Ready => parts.push((followed, None)),
-                    Readiness::Asked(answer) => lacking = Some(answer),
-                    Readiness::Later => is_too_early = true,
-                }
-                continue;
-            }
-            let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
-                // It is newer than the epoch just looked at, or another view's team is behind. It is kept until then.
-                Some(Ok(base)) if base.epoch > visible.epoch => {
-                    state.base = Some((Ok(base.clone()), Instant::now()));
-                    drop(state);
-                    return Ok(if self.shown().epoch >= base.epoch { Step::Again } else { Step::Idle });
-                }
-                Some(Ok(base)) => base,
-                Some(Err(Unheld::TooLarge)) => return Err(TooLarge),
-                Some(Err(Unheld::Failed(failure))) => return Ok(ending(failure, least)),
-                // Another subscriber has taken the query on since, or it has ended.
-                None if followed.live.is_some() => return Ok(Step::Again),
-                None => {
-                    rereads |= state.unserved_base_bytes > 0;
-                    self.shared.recall.want_base(&followed.channel, &mut state);
-                    lacking = Some(followed.channel.recalled.subscribe());
-                    continue;
-                }
-            };
-            let is_held = state.ring.coverage(base.epoch) == Coverage::Held && state.ring.end().is_none();
-            if is_held
-                && !state.make_room_for_snapshot(&self.shared.memory, base.epoch, visible.epoch, &followed.filter)
-            {
-                // A newer base has fewer changes to be merged into it.
-                state.base = None;
-                return Ok(Step::Idle);
-            }
-            match self.take(followed, &mut state, base.epoch, visible.epoch) {
-                Taken::Changes(since) => {
-                    let error = if base.epoch == visible.epoch {
-                        base.error.as_ref()
-                    } else {
-                        state.ring.error_at(visible.epoch)
-                    };
-                    match error {
-                        Some(error) => errors.push(self.in_error(followed, error)),
-                        None if base.error.is_none() => parts.push((followed, Some((base, since)))),
-                        // The view has healed, and its rows must be read after all.
-                        None => {
-                            state.base = None;
-                            return Ok(Step::Again);
-                        }
-                    }
-                }
-                Taken::Lacking(recalled) => lacking = Some(recalled),
-                Taken::Ended(end) => return Ok(ending(end.failure, least)),
-                Taken::Lost => {
-                    state.base = None;
-                    return Ok(Step::Again);
-                }
-            }
-        }
-        if is_too_early {
-            return Ok(Step::Idle);
-        }
-        // Views that do not fit together would push each other's rows out for ever.
-        let unserved = || self.followed.iter().map(|it| it.output().state().unserved_base_bytes).sum::<usize>();
-        let too_large = rereads && unserved() > self.memory().capacity();
-        if let Some(recalled) = lacking.filter(|_| !too_large) {
-            return Ok(Step::Lacking(recalled));
-        }
-        self.followed.iter().for_each(|followed| followed.output().state().unserved_base_bytes = 0);
-        if too_large {
-            return Err(TooLarge);
-        }
-        let mut snapshots = Vec::new();
-        for (followed, held) in parts {
-            let (channel, filter) = (followed.output(), &followed.filter);
-            let Some((base, since)) = held else {
-                let relay = Relay::open(&self.shared, channel, visible.epoch, filter);
-                let snapshot = Snapshot::relayed(&channel.shape, visible.epoch, relay, self.memory().claim());
-                snapshots.push((followed.name.clone(), snapshot));
-                continue;
-            };
-            let since = match since {
-                Some(changes) => changes.net(channel, filter).await,
-                None => None,
-            };
-            let Some(snapshot) = Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await else {
-                return Ok(Step::Idle);
-            };
-            snapshots.push((followed.name.clone(), snapshot));
-        }
-        Ok(Step::Say(visible.epoch, Body::Snapshot { snapshots, errors }))
-    }
-
     /// The error of one of its views, as the subscriber may see it.
     fn in_error(&self, followed: &Followed, error: &Arc<ViewError>) -> InError {
         let is_concealed = self.origin.as_ref().is_some_and(|it| it.concealed_errors.contains(&followed.channel.id));
@@ -836,61 +512,6 @@ impl Subscription {
             error: if is_concealed { error.without_value().into() } else { error.clone() },
         }
     }
-
-    fn make_room(
-        &self,
-        followed: &Followed,
-        state: &mut State,
-        after: Epoch,
-        upto: Epoch,
-        is_cramped: bool,
-    ) -> Result<(), Shortage> {
-        if state.ring.coverage(after) != Coverage::Held || state.ring.end().is_some() {
-            return Ok(());
-        }
-        if followed.live.is_none() {
-            state.check_held(after, upto, is_cramped)?;
-        }
-        let room = state.make_room(&self.shared.memory, (after, upto), &followed.filter, followed.live.is_some());
-        if room.is_err() {
-            // It will be back for the rest.
-            state.spared_until = Instant::now() + SPARING;
-        }
-        room
-    }
-
-    fn take(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Taken {
-        if let Some(end) = state.ring.end().filter(|end| end.last < upto) {
-            return Taken::Ended(end.clone().into());
-        }
-        match state.ring.coverage(after) {
-            _ if after == upto => Taken::Changes(None),
-            Coverage::Held if state.ring.first_unheld(after, upto).is_some() => Taken::Lost,
-            Coverage::Held => Taken::Changes(state.take(&followed.output().shape, after, upto, &followed.filter)),
-            // Another subscriber has taken the query on since it was provided. This signal is there already.
-            Coverage::Missing if followed.live.is_some() => {
-                let mut again = followed.output().recalled.subscribe();
-                again.mark_changed();
-                Taken::Lacking(again)
-            }
-            Coverage::Missing => {
-                self.shared.recall.want_changes(&followed.channel, state, after);
-                Taken::Lacking(followed.channel.recalled.subscribe())
-            }
-            Coverage::Lost => Taken::Lost,
-        }
-    }
-}
-
-/// The rows of a subscriber's views do not fit into the gateway's memory.
-struct TooLarge;
-
-/// What one view's ring has for a range of epochs.
-enum Taken {
-    Changes(Option<Found>),
-    Lacking(watch::Receiver<()>),
-    Lost,
-    Ended(Box<End>),
 }
 
 /// A drop or a stop has no epoch of its own here, so its `end` names the one held, which is certain to be before it.
