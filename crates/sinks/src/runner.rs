@@ -26,6 +26,8 @@ const SURVEY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A sink gets this fraction of its `max_backlog` to come back under that. So neither a long shutdown of the cluster nor a
 /// wrong clock discards changes that the destination would take at once.
 const GRACE_DIVISOR: u32 = 100;
+/// A fork that is no further behind than this is not named as the cause of a wait.
+const FORK_LAG_MS_QUIET: u64 = 5000;
 /// The wait after a failure doubles between these.
 const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(5);
@@ -78,6 +80,21 @@ impl Runner<'_> {
     fn report(&self, reason: Option<String>) {
         let problem = |reason| format!("{}is waiting: {reason}", problem_prefix(self.target.name));
         self.target.context.report(reason.map(problem).into_iter().collect());
+    }
+
+    fn cause_of_gap(&self) -> String {
+        let (held, own) = (self.target.context.gateway.delivery.catalogs().held(), self.target.run);
+        let views = held.catalog.sinks.followed().filter(|(run, _)| **run == own);
+        let status = self.target.context.gateway.uplink.cluster().status().cloned().unwrap_or_default();
+        let is_behind = |fork| status.teams.iter().any(|team| team.name == fork && team.lag_ms > FORK_LAG_MS_QUIET);
+        let mut forks = views.flat_map(|(_, view)| &view.forks).filter(|(_, copy)| !copy.has_view && !copy.is_stopped);
+        match forks.find(|(fork, _)| is_behind((*fork).clone())) {
+            Some((fork, _)) => format!(
+                "the fork {fork} is still computing the last epochs of a view that has been replaced. \
+                 To send only their net change, lower the pool's max_lag"
+            ),
+            None => "a view that it sends is in error, stopped, forked off or being backfilled".to_owned(),
+        }
     }
 
     /// Measures the backlog whatever the destination does, and halts the sink if the backlog is too old or lost.
@@ -161,10 +178,7 @@ impl Runner<'_> {
                 self.target.advance(Position::end_of(span.upto), 0);
             }
             let is_in_gap = outstanding.survey.gaps.iter().any(|gap| gap.end.is_none());
-            self.report(
-                is_in_gap
-                    .then(|| "a view that it sends is in error, stopped, forked off or being backfilled".to_owned()),
-            );
+            self.report(is_in_gap.then(|| self.cause_of_gap()));
             if span.map(|span| span.upto) == outstanding.ready {
                 tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))
                     .await;

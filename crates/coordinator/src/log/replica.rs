@@ -537,6 +537,30 @@ mod tests {
     }
 
     #[test]
+    fn a_fork_that_begins_again_keeps_the_checkpoint_that_a_sink_needs() {
+        for (owed_to_sinks, kept) in [(OwedToSinks::Nothing, 0), (OwedToSinks::SavedEpochs, 7)] {
+            let (mut ledger, name) = (Ledger::default(), TeamId::default().fork(freshet_protocol::Generation(1)));
+            let (id, checkpoint) = (Replica::of(&name), Checkpoint { epoch: Epoch(7), ..Checkpoint::default() }.into());
+            ledger.replicas.0.insert(id.clone(), ReplicaState { checkpoint, ..ReplicaState::default() });
+            ledger.team_rules.push(TeamRules {
+                name,
+                settings: Default::default(),
+                views: [ViewId(1)].into_iter().collect(),
+                versions: Default::default(),
+                ignored: Default::default(),
+                starting_share: None,
+                may_skip: false,
+                owed_to_sinks,
+                replicates: false,
+                forgetful: Vec::new(),
+            });
+            ledger.apply_to_replica(&id, &ReplicaRecord::Opened(vec![Failure::out_of_memory(ViewId(1))]));
+            let fork = ledger.replica(&id);
+            assert_eq!((fork.checkpoint.epoch, fork.members.has_stopped(ViewId(1))), (Epoch(kept), true));
+        }
+    }
+
+    #[test]
     fn dead_replica_holds_build_only_until_its_max_lag_even_if_no_view_of_it_runs() {
         let (mut ledger, name) = (Ledger::default(), Replica::first("west"));
         ledger.apply_to_replica(&name, &ReplicaRecord::Opened(Vec::new()));

@@ -1,6 +1,7 @@
 //! Replaces, stops and resumes sinks' views while they and their replacements are forked off and merged back.
 //!
-//! A destination must be right at every epoch that it is sent. Only a view that has been stopped may have a gap.
+//! A destination must be right at every epoch that it is sent. Only a view that has been stopped may have a gap, and not
+//! at an epoch that its team had saved by then.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
     }
     let (sinks, last) = (client.catalog.sinks.by_name.clone(), Cell::new(None));
     let sent = BTreeMap::from_iter(sinks.keys().map(|name| (&**name, Cell::new(Epoch(0)))));
+    let mut saved = Vec::new();
     let change = async {
         let (mut organizer, mut clock) = (Organizer::new(1000), Timestamp(0));
         while world.is_stormy() || client.has_forks_to_merge(&mut BTreeMap::new(), true) || client.has_stop() {
@@ -39,6 +41,7 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
             clock = clock + 100 * ORGANIZER_STEP;
             world.recorder.history().costly.take_if(|_| !is_eager);
             client.follow_swaps().await;
+            saved.extend(client.saved_epoch(&status));
             let view = &VIEWS[client.dice.within(0..VIEWS.len())];
             match client.dice.within(0..20) {
                 0..10 if !unadopted_forks(&client.catalog, &status).is_empty() => {
@@ -69,12 +72,26 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
     client.follow_swaps().await;
     for (view, received) in VIEWS.iter().zip(&all) {
         sinks::judge(view, received, &client.timeline, view.name == STOPPED);
+        let netted = saved.iter().find(|epoch| view.name == STOPPED && received.lacks(**epoch));
+        assert_eq!(netted, None, "an epoch that was saved of {STOPPED} has not been sent");
     }
 }
 
 impl Client<'_> {
     fn has_stop(&self) -> bool {
         !self.catalog.left_stopped.is_empty()
+    }
+
+    /// The checkpoint of the team that serves the view [`STOPPED`], if it is certain to have that view.
+    fn saved_epoch(&mut self, status: &Status) -> Option<Epoch> {
+        let Relation::View(id) = self.catalog.find(STOPPED)? else { return None };
+        let [Replica { team, since, .. }] = &self.catalog.replicas(id).into_owned()[..] else { return None };
+        let checkpoint = status.teams.iter().find(|it| it.name == *team)?.checkpoint_epoch;
+        let uplink = self.world.uplink(&mut self.dice);
+        let at = uplink.cluster().at_or_after(checkpoint)?;
+        let before = uplink.cluster().at_or_before(Epoch(checkpoint.0.checked_sub(1)?))?;
+        let runs = !self.has_stop() && unadopted_forks(&self.catalog, status).is_empty();
+        (runs && *since <= before.ready_in(team) && at.catalog.version <= self.catalog.version).then_some(checkpoint)
     }
 
     fn staged(&self) -> Vec<(ViewId, Replica)> {

@@ -43,6 +43,12 @@ pub(super) struct Received {
     gaps: BTreeMap<Epoch, Gap>,
 }
 
+impl Received {
+    pub(super) fn lacks(&self, epoch: Epoch) -> bool {
+        self.gaps.values().any(|gap| gap.contains(epoch))
+    }
+}
+
 /// Returns how many spans were read, once the storm is over and every sink has caught up.
 pub async fn send_views(world: &World, mut dice: Dice) -> usize {
     let (mut client, has_stops) = (Client::new(world, dice.fork()), world.scenario.runaways);
@@ -173,7 +179,7 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
     let (mut held, mut has_begun, name) = (Changes::default(), false, view.name);
     for epoch in (received.began.0..=received.upto.0).map(Epoch) {
         let tables = &timeline.iter().rfind(|(since, _)| *since <= epoch).expect("a batch came first").1;
-        if received.gaps.values().any(|gap| gap.contains(epoch)) {
+        if received.lacks(epoch) {
             assert!(!received.changes.contains_key(&epoch), "{name} was sent at epoch {epoch}, which is in a gap");
             assert!(has_stops || !has_begun || is_in_error(view, tables), "{name} has a needless gap at epoch {epoch}");
             continue;
