@@ -238,12 +238,22 @@ def forks():
 ALERTS = "SELECT id, n FROM t WHERE length(md5(repeat(md5(id::text), n))) = 32 * n"
 
 
+def write(cluster, statement):
+    """Runs it as soon as the cluster takes input. Costly rows hold that back until their view is forked off."""
+    def is_taken():
+        status, reply = cluster.sql(statement)
+        assert status in (200, 429), (statement, status, reply)
+        return status == 200
+
+    assert until(is_taken, 180), cluster.status()
+
+
 def come_and_go(cluster, key):
     """One alert comes and goes, and another takes the place of the one before it. Returns the four events."""
-    cluster.run("INSERT INTO t VALUES (0, 1)")
-    cluster.run("DELETE FROM t WHERE id = 0")
-    cluster.run(f"INSERT INTO t VALUES ({key}, 1)")
-    cluster.run(f"DELETE FROM t WHERE id = {key - 1}")
+    write(cluster, "INSERT INTO t VALUES (0, 1)")
+    write(cluster, "DELETE FROM t WHERE id = 0")
+    write(cluster, f"INSERT INTO t VALUES ({key}, 1)")
+    write(cluster, f"DELETE FROM t WHERE id = {key - 1}")
     return [(None, (0, 1)), ((0, 1), None), (None, (key, 1)), ((key - 1, 1), None)]
 
 
@@ -258,7 +268,7 @@ def cluster_with_alerts():
 
 def replaced_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
-        cluster.run("INSERT INTO t SELECT generate_series(101, 4100), 12000")
+        write(cluster, "INSERT INTO t SELECT generate_series(101, 4100), 12000")
         assert until(lambda: cluster.forked() == {"alerts"}, 60)
         events = come_and_go(cluster, 2)
         cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE n = 1 OR id = 101")
@@ -275,9 +285,9 @@ def replaced_in_forks():
 def stopped_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
         for key, waits_for_max_lag in ((2, True), (3, False)):
-            cluster.run("INSERT INTO t SELECT generate_series(101, 200000), 12000")
+            write(cluster, "INSERT INTO t SELECT generate_series(101, 200000), 12000")
             events = come_and_go(cluster, key)
-            cluster.run("DELETE FROM t WHERE id > 100")
+            write(cluster, "DELETE FROM t WHERE id > 100")
             assert until(lambda: any(fork["lag_ms"] > 2000 for fork in cluster.status()["forks"]), 60)
             assert not waits_for_max_lag or cluster.stop_spinners("alerts")
             send(cluster, "ALTER MATERIALIZED VIEW alerts RESUME")
