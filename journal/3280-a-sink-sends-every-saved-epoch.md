@@ -32,7 +32,14 @@ A move out of such a fork now ends when the fork has saved the handover, with no
 ## The price
 A hop reads the fork's whole backlog again, once for each 128 MiB of it. If a view that spins is replaced, its sink waits until `max_lag`, unless somebody lowers that.
 
+## Checks
+On real processes, a fork saved four events and then spun. We stopped it at `max_lag` and restarted every node, and in two other runs resumed its view, and replaced it. Each time the webhook got the four events, and then the right net change.
+
+The simulator's `--forks --changes` replaces, stops and resumes forked views under faults, and compares each destination with its view at every epoch. Of its first 32 seeds, 28 passed. The seeds 9, 19, 20 and 1000000007 ran out of time before their sinks were judged.
+In 9 the tiny pages of the readers came on top of an overloaded team, in 19 the slow readers were still reading, and in 20 a merge went on in steps of 8 rows. We did not trace the last.
+
 ## Open questions
 - A stop takes a view back to its last checkpoint, so the second or so before the epoch that spins is netted too, although screens have shown it.
 - A view that is found costly after the catalog has dropped it is stopped and not forked off, so its last epochs are netted.
 - A fork deletes none of its backlog. If it did, a costly view with a sink could stay apart, and need not be merged back at once.
+- A fork answers no question while it spins, so what it has saved is sent only once it is through or stopped.
