@@ -479,12 +479,8 @@ impl Steering {
             Some(CatchUp { after_failure: true, .. }) => have_loaded() && (only_joiners_load || has_slow_member()),
             Some(_) => has_slow_member(),
         };
-        let must_go = |member: &Identity| {
-            let is_only_transferred = |known: &Known| !known.progress.draining && !self.roster.is_dealt(known);
-            !wanted.contains(member) && !self.roster.process(member).is_some_and(is_only_transferred)
-        };
-        let may_begin =
-            may_begin && (self.turn == Turn::Go || has_slow_member() || ledger.members.workers.iter().any(must_go));
+        let must_go = |member: &Identity| !wanted.contains(member) && !self.roster.is_only_transferred(member);
+        let may_begin = may_begin && (self.turn == Turn::Go || ledger.members.workers.iter().any(must_go));
         if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,

@@ -18,7 +18,7 @@ const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
 const FAR_BEHIND: Duration = Duration::from_secs(1);
 /// A joiner that the store has kept waiting for this long is stuck.
 const JOINER_STORE_WAIT_MAX: Duration = Duration::from_secs(10);
-/// Or for this long, while a member is waiting to go.
+/// Or for this long, while a member is waiting to go for another reason than a deal.
 const URGENT_STORE_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// What moves cost a cluster, by the size of its state.
@@ -72,7 +72,10 @@ impl Move {
         }
         let mut others = roster.wanted(now);
         let staying: BTreeSet<u64> = others.iter().map(|worker| worker.incarnation).collect();
-        let is_urgent = members.workers.iter().any(|member| !staying.contains(&member.incarnation));
+        let is_urgent = members
+            .workers
+            .iter()
+            .any(|member| !staying.contains(&member.incarnation) && !roster.is_only_transferred(member));
         let patience = if is_urgent { URGENT_STORE_WAIT_MAX } else { JOINER_STORE_WAIT_MAX };
         let is_stuck = |Known { identity, vitals, .. }: &Known| {
             let waited = Duration::from_millis(vitals.store_wait_ms.into());

@@ -375,6 +375,11 @@ impl Roster {
         !self.deal.elsewhere.contains(&known.identity.name)
     }
 
+    /// Whether a member is meant for another team, and could otherwise stay.
+    pub fn is_only_transferred(&self, member: &Identity) -> bool {
+        self.process(member).is_some_and(|it| !self.is_dealt(it) && !it.progress.draining && !it.speed.is_slow())
+    }
+
     /// Whether it may be made a member now.
     pub fn is_eligible(&self, now: Instant, known: &Known) -> bool {
         self.is_alive(now, known)
