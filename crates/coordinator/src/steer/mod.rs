@@ -387,7 +387,7 @@ impl Steering {
         if ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker)).any(waits) {
             self.store_lagged = Some(now);
         }
-        self.store_lagged.is_none_or(|lagged| now - lagged > STORE_CALM)
+        self.store_lagged.is_none_or(|lagged| now - lagged > STORE_CALM) && !self.doctor.store_waits.is_congested
     }
 
     fn advance_move(&mut self, now: Instant, ledger: &ReplicaLedger, may_pause: bool, lags: bool) {
