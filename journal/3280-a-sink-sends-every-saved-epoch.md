@@ -36,7 +36,7 @@ A hop reads the fork's whole backlog again, once for each 128 MiB of it. If a vi
 On real processes, a fork saved four events and then spun. We stopped it at `max_lag` and restarted every node, and in two other runs resumed its view, and replaced it. Each time the webhook got the four events, and then the right net change.
 
 The simulator's `--forks --changes` replaces, stops and resumes forked views under faults, and compares each destination with its view at every epoch. Of its first 32 seeds, 28 passed. The seeds 9, 19, 20 and 1000000007 ran out of time before their sinks were judged.
-In 9 the tiny pages of the readers came on top of an overloaded team, in 19 the slow readers were still reading, and in 20 a merge went on in steps of 8 rows. We did not trace the last.
+In 9 and 20 the first team was overloaded around a merge, and both pass with a later build, whose runs differ. In the other two the cluster was healthy, and the readers that are slow on purpose were still advancing. So that limit of time is too short for them.
 
 ## Open questions
 - A stop takes a view back to its last checkpoint, so the second or so before the epoch that spins is netted too, although screens have shown it.
