@@ -189,3 +189,13 @@ fn a_split_or_a_merge_that_stops_a_view_is_taken_back_for_a_while() {
     assert_eq!([pool.teams_of("of_pings"), pool.teams_of("of_orders")], ["default/1 Serving", "default Serving"]);
     assert_eq!(pool.run(3, 500), None);
 }
+
+#[test]
+fn a_view_that_has_moved_is_not_stopped_in_a_catalog_older_than_the_status() {
+    let mut pool = Pool::new();
+    pool.run(20, 5).unwrap();
+    let stopped = |stop| pool.catalog.stopped_in(&TeamStatus { view_stops: vec![stop], ..Default::default() }).len();
+    assert_eq!(stopped(Failure::dropped(pool.view("of_pings"))), 0);
+    assert_eq!(stopped(Failure::out_of_memory(pool.view("of_pings"))), 1);
+    assert_eq!(stopped(Failure::dropped(pool.view("of_shops"))), 1);
+}
