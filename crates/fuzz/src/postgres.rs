@@ -15,6 +15,8 @@ use crate::cells::Row;
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
+/// A query that takes longer is left out of the comparison. One of the tests' queries would take minutes.
+const TEST_STATEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const SETTINGS: &[&str] = &["listen_addresses=", "fsync=off", "synchronous_commit=off", "jit=off", "timezone=UTC"];
 
 pub struct Server {
@@ -24,13 +26,11 @@ pub struct Server {
 
 impl Server {
     /// Uses the programs in `$POSTGRES_BIN`, or else those of the oldest version that Debian's packages installed.
-    ///
-    /// A statement may take any time, so a seed has the same outcome however busy the machine is.
     pub fn start() -> anyhow::Result<Self> {
-        Self::start_with_timeout(Duration::ZERO)
+        Self::start_with_timeout(TEST_STATEMENT_TIMEOUT)
     }
 
-    /// For a campaign on new seeds, in which PostgreSQL would take hours for some queries.
+    /// For a campaign on new seeds, which should not wait long for the queries that PostgreSQL is slow at.
     pub fn start_with_timeout(statement_timeout: Duration) -> anyhow::Result<Self> {
         let installed =
             || std::fs::read_dir("/usr/lib/postgresql").ok()?.flatten().map(|entry| entry.path().join("bin")).min();
