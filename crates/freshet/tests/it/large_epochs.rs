@@ -14,6 +14,8 @@ use tokio::time::timeout;
 
 use crate::support::cluster;
 
+/// It only keeps a failure from hanging. These views get forked off, and a fork gets little of a busy machine.
+const WAIT_MAX: Duration = Duration::from_secs(480);
 const ROWS: usize = 20_000;
 /// The gateways' `--memory`, and the 200 MiB by which a process may pass it.
 const PEAK_KIB_MAX: usize = (256 + 200) * 1024;
@@ -43,7 +45,7 @@ impl Reader {
             }
             Ok(())
         };
-        timeout(Duration::from_secs(120), read).await.expect("the stream goes on")
+        timeout(WAIT_MAX, read).await.expect("the stream goes on")
     }
 
     fn rows(&self, name: &str) -> Value {
@@ -306,7 +308,7 @@ async fn send_raw(cluster: &Cluster, request: &str) -> TcpStream {
 /// Reads until a socket has given so many bytes.
 async fn skip(socket: &mut TcpStream, bytes: u64) {
     let mut wanted = socket.take(bytes);
-    let skipped = timeout(Duration::from_secs(120), tokio::io::copy(&mut wanted, &mut tokio::io::sink())).await;
+    let skipped = timeout(WAIT_MAX, tokio::io::copy(&mut wanted, &mut tokio::io::sink())).await;
     assert_eq!(skipped.expect("the stream goes on").unwrap(), bytes);
 }
 

@@ -26,8 +26,12 @@ async fn a_view_over_a_retention_loses_nothing_in_a_fork_a_crash_and_a_merge() {
     scene.run("INSERT INTO t SELECT generate_series(1, 2000), 12000").await;
     assert_eq!(scene.forked().await, ["hashed"]);
     scene.cluster.kill("w2").unwrap();
-    scene.run("CREATE MATERIALIZED VIEW reader AS SELECT 2 * count AS twice FROM hashed").await;
+    // A statement waits for a fork for a minute, after which its backfill goes on without it.
+    if let Err(code) = scene.ask("CREATE MATERIALIZED VIEW reader AS SELECT 2 * count AS twice FROM hashed").await {
+        assert_eq!(code, "pool_too_far_behind");
+    }
     assert_eq!(scene.forked().await, ["hashed", "reader"]);
+    scene.until_computed().await;
 
     let (mut rows, mut named) = (2100, 0);
     while !scene.forked().await.is_empty() {

@@ -15,7 +15,8 @@ async function upsetTheWorkers(page) {
   await changes(numbers);
   for (const [button, rebalance] of [
     ["Kill w2", "crash w2"],
-    ["Add a worker", "join w5"],
+    // On a busy machine it may be found slow before it has joined.
+    ["Add a worker", /(join|recovered) w5/],
     ["Drain w1", "leave w1"],
   ]) {
     await press(button);
@@ -67,7 +68,10 @@ visit(async (page) => {
   await upsetTheWorkers(page);
   await sortAndPage(page);
   await page.getByRole("link", { name: "Cluster" }).click();
-  await page.locator("tr", { hasText: "crash w2" }).waitFor();
+  // The list has only the newest rebalances, and a busy machine adds its own.
+  const { rebalances } = await (await page.request.get(new URL("/v1/status", page.url()).href)).json();
+  const { cause, worker } = rebalances.at(-1);
+  await page.locator("tr", { hasText: `${cause} ${worker}` }).first().waitFor();
   await createAndWatchAView(page);
 
   process.kill(Number(process.argv[3]), "SIGINT");

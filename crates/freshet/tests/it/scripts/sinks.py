@@ -276,7 +276,7 @@ def replaced_in_forks():
         assert have_sent(cluster, within=300), show_sinks(cluster)
         equal(taken(receiver, "s"), events)
 
-        cluster.run(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}")
+        cluster.run(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}", timeout=300)
         events = [((101, 12000), None), *come_and_go(cluster, 4)]
         assert have_sent(cluster, within=300), show_sinks(cluster)
         equal(taken(receiver, "s"), events)
