@@ -3,7 +3,7 @@
 Each page records one design decision: the problem, the options that were tried with their numbers, the choice, and what we
 guessed wrongly. A page says what was true when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is now.
 Pages on one subject have neighbouring numbers, so the numbers have gaps.
-Older pages use some names of Freshet's own for standard terms, such as *build* for backfill and *level* for stage. A *guest* is a preloaded vnode, and an *heir* a successor. [The table in ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) has the others.
+Older pages use some names of Freshet's own for standard terms, such as *build* for backfill and *level* for stage. A *guest* is a preloaded vnode, and an *heir* a successor. [The table in ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) and [3313](3313-a-manual-of-the-present.md#names-in-older-pages) have the others.
 
 - [0001](0001-epochs.md) An epoch is decided before it is computed
 - [0002](0002-generations.md) One mechanism for moves and crashes
@@ -720,3 +720,20 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3162](3162-two-errors-that-differed.md) Two errors that differed from PostgreSQL's
 - [3163](3163-the-swap-file-stays-again.md) A second attempt to delete the swap file
 - [3170](3170-twenty-four-workers-on-idle-cores.md) Twenty-four workers on idle cores
+- [3200](3200-tests-that-fail-by-chance.md) Tests that fail by chance
+- [3210](3210-a-seed-is-the-same-run-on-the-real-engine.md) A seed is the same run on the real engine too
+- [3240](3240-a-large-pool-spreads-its-state-further.md) A large pool spreads its state further
+- [3241](3241-three-operators-that-held-up-one-member.md) Three operators that held up one member
+- [3242](3242-a-kernels-fuel.md) A kernel's fuel lasted a tenth of a second
+- [3260](3260-whole-vnodes-are-copied-in-portions.md) Whole vnodes are copied in portions, between stages
+- [3261](3261-what-an-event-costs-late-in-a-run.md) What an event costs late in a run, and why a shard counts its copies
+- [3280](3280-a-sink-sends-every-saved-epoch.md) A sink sends every epoch that any team has saved
+- [3281](3281-histories-and-labels.md) A replacement over a history, and an enum's order
+- [3282](3282-proxies-retention-and-tokens.md) A proxy's limit, a topic's retention, and tokens for sinks
+- [3310](3310-benchmarks-before-the-first-release.md) Benchmarks before the first release
+- [3311](3311-the-first-release-against-cells-and-early-epochs.md) The first release against cells and early epochs
+- [3312](3312-changes-before-the-first-release.md) Changes before the first release
+- [3313](3313-a-manual-of-the-present.md) A manual of the present
+- [3320](3320-the-full-run-with-teams-and-twins.md) The full run with teams and twins
+- [3340](3340-vnodes-move-in-bundles.md) Vnodes move in bundles
+- [3341](3341-a-congested-store.md) A congested store
