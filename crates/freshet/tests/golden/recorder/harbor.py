@@ -213,7 +213,7 @@ def record(it: Recording, prefix: str) -> None:
     it.views({"by_flag_3": OVER_MOVES["by_flag"]})
     check(it, tokens)
     plan = json.dumps(it.freshet("EXPLAIN MATERIALIZED VIEW by_region"))
-    assert "Star" in plan, plan
+    assert "Kernel" in plan, plan
     it.until_checkpoint()
     assert all(worker["stored_bytes"] for worker in cluster.status()["workers"]), "some worker has no sorted runs"
 
@@ -221,10 +221,12 @@ def record(it: Recording, prefix: str) -> None:
     for worker, pool in [("w1", "default"), ("w2", "default"), ("w3", "side")]:
         cluster.start(worker, f"--pool={pool}")
         cluster.settle()
+    it.freshet("ALTER POOL default SET (max_lag = '5 seconds')")
     for table, view in [("cranes", "strain"), ("booms", "reach")]:
         it.both(f"UPDATE {table} SET n = 900000 WHERE id = 2")
         until_stopped(it, view)
         cluster.settle()
+    it.freshet("ALTER POOL default SET (max_lag = '1 hour')")
     it.both("INSERT INTO shares VALUES (3, 0), (4, 0)")
     it.checked = [name for name in it.checked if name not in [*STOPPED, "parts"]]
     edit(it, 2, tokens)
@@ -251,7 +253,7 @@ def record(it: Recording, prefix: str) -> None:
     it.later("refuse", sql="SELECT * FROM ships", token=tokens["agent"], code="forbidden")
     it.later("refuse", sql="SELECT * FROM ships", token=tokens["brief"], code="unauthorized")
     for name in STOPPED:
-        it.later("refuse", sql=f"SELECT * FROM {name}", token=None, code="view_stopped")
+        it.later("refuse", sql=f"SELECT * FROM {name}", token=None, code="view_failed")
     # A view is in error until the last of its causes has been retracted.
     for cause in [3, 4]:
         it.later("refuse", sql="SELECT * FROM parts", token=None, code="division_by_zero")

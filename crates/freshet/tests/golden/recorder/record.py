@@ -4,12 +4,13 @@ import sys
 import tempfile
 from pathlib import Path
 
+import depot
 import harbor
 import sources
 import unfinished
 from recording import Recording
 
-STORES = {"harbor": harbor.record, "sources": sources.record, "unfinished": unfinished.record}
+STORES = {"depot": depot.record, "harbor": harbor.record, "sources": sources.record, "unfinished": unfinished.record}
 
 
 def main(binary: str, prefix: str, *names: str) -> None:

@@ -53,12 +53,15 @@ class Cluster:
     def __init__(self, binary: str, folder: Path) -> None:
         self.binary, self.folder, self.port = binary, folder, free_port()
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
+        # By the first letter of a role, what all its nodes are started with.
+        self.flags: dict[str, list[str]] = {}
 
     def start(self, name: str, *flags: str) -> None:
         """Starts a node, in place of any that has this name."""
         self.kill(name)
         command = [self.binary, ROLES[name[0]], "--store=store", "--cache=cache", f"--name={name}", *flags]
         command += [f"--listen=127.0.0.1:{self.port if name[0] == 'g' else free_port()}"]
+        command += self.flags.get(name[0], [])
         command += ["--threads=1"] if name[0] == "w" else []
         with open(self.folder / f"{name}.log", "ab") as log:
             self.nodes[name] = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)

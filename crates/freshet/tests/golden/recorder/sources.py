@@ -1,4 +1,4 @@
-"""A store whose tables follow Kafka and PostgreSQL. The archive also has PostgreSQL's data, with the replication slot."""
+"""A store with sources and a sink. The archive also has PostgreSQL's data, with the replication slots and the sink's table."""
 
 import json
 from pathlib import Path
@@ -6,7 +6,7 @@ from typing import Any
 
 from confluent_kafka import Producer
 from recording import Recording
-from servers import KAFKA_PORT, POSTGRES_PORT, SOURCE_HOST, Broker, Postgres
+from servers import KAFKA_PORT, POSTGRES_PORT, SOURCE_HOST, Broker, Postgres, until
 
 PARTITIONS = 2
 KAFKA = f"kafka_brokers = '{SOURCE_HOST}:{KAFKA_PORT}', kafka_topic = 'events'"
@@ -47,6 +47,19 @@ def transaction(it: Recording, turn: int) -> str:
     return sql
 
 
+def until_sent(it: Recording) -> str:
+    """A statement that fails unless the sink's table comes to have each order once."""
+    numbers = "SELECT array_agg(number ORDER BY number)::text FROM"
+    return f"""DO $$ BEGIN
+        FOR attempt IN 1..900 LOOP
+            IF ({numbers} sent.receipts) = '{it.oracle.run(f"{numbers} receipts")[0][0]}' THEN RETURN; END IF;
+            PERFORM pg_sleep(0.1);
+            COMMIT;
+        END LOOP;
+        RAISE 'the sink has sent %', ({numbers} sent.receipts);
+    END $$"""
+
+
 def check(it: Recording) -> None:
     it.check_all(eventually=True)
     it.check('(SELECT "partition", value FROM orders_errors) errors', eventually=True)
@@ -79,18 +92,25 @@ def record_with(it: Recording, postgres: Postgres) -> None:
         "INSERT INTO owners SELECT 'owner ' || n, 'home' FROM generate_series(0, 2) n"
     )
     postgres.run(rows)
-    for name, columns in FOLLOWED.items():
-        it.table(name, columns, f"{POSTGRES}, postgres_table = 'public.{name}'")
+    it.table("accounts", FOLLOWED["accounts"], f"{POSTGRES}, postgres_table = 'public.accounts'")
+    postgres.run("CREATE PUBLICATION given FOR TABLE owners")
+    it.freshet(f"CREATE SOURCE registry WITH ({POSTGRES}, postgres_publication = 'given')")
+    it.freshet("CREATE TABLE owners (*) FROM registry TABLE 'public.owners'")
+    it.oracle.run(f"CREATE TABLE owners ({FOLLOWED['owners']})")
+    it.checked.append("owners")
     it.oracle.run(rows)
     it.views(
         {
             "spent": "SELECT owner, count(*), sum(amount) FROM orders JOIN accounts a ON a.id = account GROUP BY 1",
             "wealth": "SELECT country, sum(balance), max(opened) FROM accounts JOIN owners o ON o.id = owner GROUP BY 1",
             "in_stock": "SELECT count(*), sum(quantity) FROM stock",
+            "receipts": "SELECT number, amount FROM orders",
         }
     )
+    it.freshet(f"CREATE SINK bookkeeping FROM receipts WITH ({POSTGRES}, postgres_schema = 'sent', emit = 'inserts')")
+    until("the sink has made its table", lambda: postgres.run("SELECT to_regclass('sent.receipts')")[0][0])
     producer, produced = Producer({"bootstrap.servers": f"{SOURCE_HOST}:{KAFKA_PORT}"}), []
-    for turn in [1, 2]:
+    for turn in [1, 2, 3]:
         for made in records(it, turn):
             producer.produce("events", **made)
             produced.append(made)
@@ -98,16 +118,22 @@ def record_with(it: Recording, postgres: Postgres) -> None:
         postgres.run(transaction(it, turn))
         check(it)
         if turn == 1:
+            postgres.run(until_sent(it))
+            it.freshet("ALTER SINK bookkeeping PAUSE")
+        if turn == 2:
             it.stop_checkpoints()
-    assert not it.cluster.status()["problems"]
+    problems = it.cluster.status()["problems"]
+    assert all("_errors" in problem for problem in problems), problems
     it.kill()
 
     check(it)
     # Both sources go on while the cluster is down.
-    postgres.run(transaction(it, 3))
-    it.later("start_kafka", partitions=PARTITIONS, records=produced + records(it, 3))
+    postgres.run(transaction(it, 4))
+    it.later("start_kafka", partitions=PARTITIONS, records=produced + records(it, 4))
     it.later("start_postgres")
     check(it)
-    it.later("produce", records=records(it, 4))
-    it.later("run_in_postgres", sql=transaction(it, 4))
+    it.later("produce", records=records(it, 5))
+    it.later("run_in_postgres", sql=transaction(it, 5))
     check(it)
+    it.freshet("ALTER SINK bookkeeping RESUME")
+    it.later("run_in_postgres", sql=until_sent(it))

@@ -1,4 +1,4 @@
-//! The stores that were recorded by killing a cluster of format 2, and what `freshet upgrade` does to them.
+//! The stores that were recorded by killing a cluster, and what `freshet upgrade` does to those of format 2.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,7 +11,7 @@ use freshet_format2::identity::{Identity, Place};
 use freshet_format2::log::Entry;
 use freshet_import::{ImportError, Upgrade};
 use freshet_launch::Layout;
-use freshet_protocol::version;
+use freshet_protocol::version::{self, Format};
 use freshet_store::Block;
 use futures::future::try_join_all;
 use object_store::ObjectStoreExt;
@@ -26,17 +26,17 @@ use crate::s3::S3;
 use crate::support::{fails, freshet, in_repository, succeeds};
 
 /// An unpacked archive.
-struct Killed(TempDir);
+struct Killed(TempDir, Format);
 
 impl Killed {
     /// Its store is a copy of the one that was recorded.
-    fn copy(name: &str) -> Killed {
-        Killed(unpack(&in_repository(FOLDER).join(format!("killed/format-2-{name}.tar.xz"))))
+    fn copy(format: Format, name: &str) -> Killed {
+        Killed(unpack(&in_repository(FOLDER).join(format!("killed/format-{format}-{name}.tar.xz"))), format)
     }
 
     /// Its store passes for the one that was recorded.
-    fn original(name: &str) -> Killed {
-        let it = Killed::copy(name);
+    fn original(format: Format, name: &str) -> Killed {
+        let it = Killed::copy(format, name);
         let inode = it.store().metadata().unwrap().ino();
         it.move_home(Place::Directory { host: String::new(), path: String::new(), inode, created: None });
         it
@@ -54,11 +54,11 @@ impl Killed {
     /// `file` is a stored name, which may end with the cluster's id.
     fn read<T: DeserializeOwned>(&self, file: &str) -> T {
         let stored = fs::read(self.store().join(file)).unwrap().into();
-        version::decode_in(2, &Block::unpack(&stored, file.split('.').next().unwrap(), 0).unwrap()).unwrap()
+        version::decode_in(self.1, &Block::unpack(&stored, file.split('.').next().unwrap(), 0).unwrap()).unwrap()
     }
 
     fn write(&self, file: &str, value: &impl Serialize) {
-        let block = Block::pack(&postcard::to_stdvec(&(2u16, value)).unwrap());
+        let block = Block::pack(&postcard::to_stdvec(&(self.1, value)).unwrap());
         fs::write(self.store().join(file), block.place(file.split('.').next().unwrap(), 0)).unwrap();
     }
 
@@ -102,8 +102,35 @@ impl Killed {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn format_3_goes_on_with_every_operator() {
+    Killed::original(3, "harbor").goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_3_goes_on_with_its_teams_twins_forks_schemas_and_event_time() {
+    Killed::original(3, "depot").goes_on(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_3_goes_on_with_its_sources_and_sinks() {
+    Killed::original(3, "sources").goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_3_goes_on_with_its_backfills() {
+    Killed::original(3, "unfinished").goes_on(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_3_goes_on_from_a_backup() {
+    let it = Killed::copy(3, "harbor-backup");
+    succeeds(&mut it.freshet("restore --from backup --store store"));
+    it.goes_on(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_operator_goes_on_after_an_upgrade_with_its_expired_rows_pools_stops_and_access_rules() {
-    let it = Killed::original("harbor");
+    let it = Killed::original(2, "harbor");
     let before = it.files();
     for role in ["coordinator", "worker", "gateway"] {
         let refusal = fails(&mut it.freshet(&format!("{role} --store store --name n --listen 127.0.0.1:0")));
@@ -117,7 +144,7 @@ async fn every_operator_goes_on_after_an_upgrade_with_its_expired_rows_pools_sto
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_format_2_is_restored_and_left_as_it_is() {
-    let it = Killed::copy("harbor-backup");
+    let it = Killed::copy(2, "harbor-backup");
     let digest = || succeeds(Command::new("sh").args(["-c", "tar -c backup | sha256sum"]).current_dir(&it.0));
     let before = digest();
     succeeds(&mut it.freshet("restore --from backup --store store"));
@@ -129,14 +156,14 @@ async fn a_backup_of_format_2_is_restored_and_left_as_it_is() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sources_go_on_from_their_positions_after_an_upgrade() {
-    let it = Killed::original("sources");
+    let it = Killed::original(2, "sources");
     succeeds(&mut it.freshet("upgrade --store store"));
     it.goes_on(2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_copy_is_not_upgraded_but_restored_and_then_finishes_its_backfills() {
-    let it = Killed::copy("unfinished");
+    let it = Killed::copy(2, "unfinished");
     assert!(fails(&mut it.freshet("upgrade --store store")).contains("is a copy"));
     fs::rename(it.store(), it.0.path().join("copy")).unwrap();
     succeeds(&mut it.freshet("restore --from copy --store store"));
@@ -145,7 +172,7 @@ async fn a_copy_is_not_upgraded_but_restored_and_then_finishes_its_backfills() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_store_in_a_bucket_is_upgraded() {
-    let (it, s3) = (Killed::copy("unfinished"), S3::start());
+    let (it, s3) = (Killed::copy(2, "unfinished"), S3::start());
     let bucket_and_prefix = S3::STORE["s3://".len()..].to_owned();
     it.move_home(Place::Bucket { bucket_and_prefix, endpoint: None, origin_written: None });
     let bucket = s3.bucket();
@@ -160,7 +187,7 @@ async fn a_store_in_a_bucket_is_upgraded() {
 
 /// Interrupts an upgrade after so many writes, and runs it again. Says whether it had committed, and whether it had ended.
 async fn interrupt_after(writes: usize) -> (bool, bool) {
-    let it = Killed::original("unfinished");
+    let it = Killed::original(2, "unfinished");
     let (before, mut upgrade) = (it.files(), it.prepare().await.unwrap().unwrap());
     assert!(it.files() == before);
     let mut has_more = true;
@@ -198,7 +225,7 @@ async fn an_upgrade_can_be_interrupted_after_every_write() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upgrade_yields_to_a_coordinator_that_runs_or_wakes() {
-    let it = Killed::original("unfinished");
+    let it = Killed::original(2, "unfinished");
     let lead = async {
         loop {
             it.append_entry();
@@ -237,7 +264,7 @@ fn a_store_that_lacks_something_is_refused_and_left_as_it_is() {
     std::thread::scope(|scope| {
         for (folder, is_removed, complaint) in harms {
             scope.spawn(move || {
-                let it = Killed::original("harbor");
+                let it = Killed::original(2, "harbor");
                 let file = it.newest_in(folder);
                 let path = it.store().join(&file);
                 if is_removed { fs::remove_file(path) } else { fs::write(path, "damaged") }.unwrap();

@@ -93,7 +93,7 @@ pub async fn follow(unpacked: &Path, adjust: impl FnOnce(Layout) -> Layout) {
         match step {
             Step::Run { sql, token } => assert_eq!(it.sql(&sql, &token).await["error"], Value::Null, "{sql}"),
             Step::Check { sql, token, rows, eventually } => it.check(&sql, &token, rows, eventually).await,
-            // The recorder misnamed the code that a reader of a stopped view has always been given.
+            // The recorder of format 2 misnamed the code that a reader of a stopped view has always been given.
             Step::Refuse { sql, token, code } if code == "view_stopped" => {
                 assert_eq!(it.sql(&sql, &token).await["error"]["code"], "view_failed", "{sql}")
             }
