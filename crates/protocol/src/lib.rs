@@ -7,7 +7,6 @@ mod admission;
 pub mod backlog;
 pub mod bundle;
 pub mod control;
-pub mod cursor;
 pub mod engine;
 pub mod fork;
 pub mod gateway;
