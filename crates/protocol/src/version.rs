@@ -5,13 +5,13 @@
 //! when they connect, and a node refuses any but its own [`FORMAT`]. `freshet upgrade` imports a store of an earlier one.
 //!
 //! To change a type that is stored or sent:
-//! 1. If [`FORMAT`] has been [`RELEASED`], first freeze its stored types in a crate like `freshet-format2`, record killed
-//!    stores of it, and raise the number.
+//! 1. If [`FORMAT`] has been [`RELEASED`], first freeze its stored types in a crate like `freshet-format2`, and raise
+//!    the number.
 //! 2. Change the type. If it is stored, say in `crates/import/src/convert.rs` what an old store gets.
 //! 3. Run `scripts/record-formats --unreleased`. That gives the format a new [`revision`], and nodes and stores of
 //!    different revisions refuse each other.
 //!
-//! An import does not rewrite batches or state, so these must stay as format 2 has them:
+//! An import does not rewrite batches or state, so these must stay as the released formats have them:
 //! - The encoding of rows, the key hash, sections, sorted runs, and the state of each operator. To lay out an operator's
 //!   state differently, add a new variant of its task to the plan, and keep the old one for the views that have it.
 //! - The encoding of types, expressions and operators. Plans are recognized by hashes of it, and some state holds it.
@@ -29,7 +29,7 @@ pub type Format = u16;
 /// The only format that this build's nodes read and write.
 pub const FORMAT: Format = 3;
 /// The newest format that a release has. It and all earlier ones never change again.
-pub const RELEASED: Format = 2;
+pub const RELEASED: Format = 3;
 /// The oldest format that `freshet upgrade` imports. It is never raised.
 pub const OLDEST_IMPORTED: Format = 2;
 
