@@ -59,52 +59,61 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
     let (mut forks, mut skipped, last) = (BTreeSet::new(), 0, Cell::new(None));
     let fork = async {
         let mut busy_spells = BTreeMap::new();
-        while world.is_stormy() || forks.is_empty() || client.has_forks_to_merge(&mut busy_spells, has_sinks) {
-            client.write().await;
-            client.pause().await;
-            let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
-            let progress = || status.teams.iter().map(|it| (&it.name, it.state, it.lag_ms, it.load, it.is_building));
-            tracing::info!(teams = ?Vec::from_iter(progress()), "STATUS");
-            forks.extend(status.teams.iter().map(|team| team.name.clone()).filter(TeamId::is_fork));
-            let sealed = world.uplink(&mut client.dice).cluster().at_or_after(client.acknowledged);
-            skipped += usize::from(sealed.is_some_and(|sealed| !sealed.skipped_by.forks.is_empty()));
-            clock = clock + if is_eager { ORGANIZER_STEP } else { 100 * ORGANIZER_STEP };
-            world.recorder.history().costly.take_if(|_| !is_eager);
-            client.follow_catalog().await;
-            let (view, has_across) = (client.dice.pick(&views), client.catalog.find(ACROSS_TEAMS.name).is_some());
-            match client.dice.within(0..20) {
-                0..10 if !unadopted_forks(&client.catalog, &status).is_empty() => {
-                    client.try_change(&status, |catalog| adopt_forks(catalog, &status)).await;
+        'merging: loop {
+            while world.is_stormy() || forks.is_empty() || client.has_forks_to_merge(&mut busy_spells, has_sinks) {
+                client.write().await;
+                client.pause().await;
+                let (status, is_eager) = (world.status().unwrap_or_default(), world.is_stormy() || forks.is_empty());
+                let progress =
+                    || status.teams.iter().map(|it| (&it.name, it.state, it.lag_ms, it.load, it.is_building));
+                tracing::info!(teams = ?Vec::from_iter(progress()), "STATUS");
+                forks.extend(status.teams.iter().map(|team| team.name.clone()).filter(TeamId::is_fork));
+                let sealed = world.uplink(&mut client.dice).cluster().at_or_after(client.acknowledged);
+                skipped += usize::from(sealed.is_some_and(|sealed| !sealed.skipped_by.forks.is_empty()));
+                clock = clock + if is_eager { ORGANIZER_STEP } else { 100 * ORGANIZER_STEP };
+                world.recorder.history().costly.take_if(|_| !is_eager);
+                client.follow_catalog().await;
+                let (view, has_across) = (client.dice.pick(&views), client.catalog.find(ACROSS_TEAMS.name).is_some());
+                match client.dice.within(0..20) {
+                    0..10 if !unadopted_forks(&client.catalog, &status).is_empty() => {
+                        client.try_change(&status, |catalog| adopt_forks(catalog, &status)).await;
+                    }
+                    0..2 if is_eager => client.find_costly(view),
+                    2 if is_eager && has_across => client.find_costly(&ACROSS_TEAMS),
+                    3 | 10 if is_eager => {
+                        let sql =
+                            if has_across { "DROP MATERIALIZED VIEW across".into() } else { create(&ACROSS_TEAMS) };
+                        let statements = freshet_sql::parse(&sql).expect("it parses");
+                        client.try_change(&status, |catalog| freshet_sql::define(catalog, &statements).is_ok()).await;
+                    }
+                    4 if client.is_built(view) => _ = client.check(view).await,
+                    5 if has_across && client.is_built(&ACROSS_TEAMS) => _ = client.check(&ACROSS_TEAMS).await,
+                    15 if has_sinks => client.release_forks(&status, &sent).await,
+                    11..15 => {
+                        let uplink = has_sinks.then(|| world.uplink(&mut client.dice));
+                        let sealed = |epoch| uplink.as_ref()?.cluster().at_or_before(epoch);
+                        client.try_change(&status, |catalog| end_due_moves(catalog, &status, sealed)).await;
+                    }
+                    _ => {
+                        if let Some(regrouping) = organizer.review(clock, &client.catalog, &status) {
+                            tracing::info!("REGROUP: {regrouping}");
+                            client.try_change(&status, |catalog| regrouping.apply(catalog)).await;
+                        }
+                    }
                 }
-                0..2 if is_eager => client.find_costly(view),
-                2 if is_eager && has_across => client.find_costly(&ACROSS_TEAMS),
-                3 | 10 if is_eager => {
-                    let sql = if has_across { "DROP MATERIALIZED VIEW across".into() } else { create(&ACROSS_TEAMS) };
-                    let statements = freshet_sql::parse(&sql).expect("it parses");
-                    client.try_change(&status, |catalog| freshet_sql::define(catalog, &statements).is_ok()).await;
-                }
-                4 if client.is_built(view) => _ = client.check(view).await,
-                5 if has_across && client.is_built(&ACROSS_TEAMS) => _ = client.check(&ACROSS_TEAMS).await,
-                15 if has_sinks => client.release_forks(&status, &sent).await,
-                11..15 => {
-                    let uplink = has_sinks.then(|| world.uplink(&mut client.dice));
-                    let sealed = |epoch| uplink.as_ref()?.cluster().at_or_before(epoch);
-                    client.try_change(&status, |catalog| end_due_moves(catalog, &status, sealed)).await;
-                }
-                _ => {
-                    if let Some(regrouping) = organizer.review(clock, &client.catalog, &status) {
-                        tracing::info!("REGROUP: {regrouping}");
-                        client.try_change(&status, |catalog| regrouping.apply(catalog)).await;
+                assert_eq!(client.stops().views, [].into(), "no view may be stopped");
+            }
+            for view in &views {
+                while !client.check(view).await {
+                    client.follow_catalog().await;
+                    client.pause().await;
+                    // A view that halted just before the storm ended is forked off only now.
+                    if !unadopted_forks(&client.catalog, &world.status().unwrap_or_default()).is_empty() {
+                        continue 'merging;
                     }
                 }
             }
-            assert_eq!(client.stops().views, [].into(), "no view may be stopped");
-        }
-        for view in &views {
-            while !client.check(view).await {
-                client.follow_catalog().await;
-                client.pause().await;
-            }
+            break;
         }
         last.set(Some(client.acknowledged));
     };
