@@ -21,6 +21,8 @@ use crate::steer::{
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// A team that lags needs more than the time that its workers are seen to be busy, by at least this factor.
+const LAGGING_FACTOR: f64 = 1.2;
 
 #[derive(Default)]
 pub struct Dealers {
@@ -249,6 +251,7 @@ impl Leader {
         let ledger = self.ledger.replica(&crew.id);
         let members: BTreeSet<Name> = ledger.members.workers.iter().map(|worker| worker.name.clone()).collect();
         let measured = if is_urgent { crew.gauge.load() } else { crew.gauge.load().and(crew.sizing.load()) };
+        let measured = measured.map(|load| if crew.gauge.lags() { load * LAGGING_FACTOR } else { load });
         // Workers whose memory is full hold producers back as if they were always busy.
         let load = if crew.admission.short_of_memory.is_some() { Some(members.len() as f64) } else { measured };
         // Twins end when one runs short of either time or memory, so the scarcer of the two counts.
@@ -262,7 +265,7 @@ impl Leader {
             members,
             starting_share,
             load: load.filter(|_| !crew.steering.is_changing_members() && !ledger.is_starting()),
-            is_strained: self.pressure(now, crew) > BUSY_MAX,
+            is_strained: self.pressure(now, crew) > BUSY_MAX || crew.gauge.lags(),
             lacks_memory: crew.steering.shortage().is_some(),
         }
     }

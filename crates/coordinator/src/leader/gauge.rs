@@ -16,6 +16,9 @@ const AGE_SMOOTHING: Duration = Duration::from_millis(400);
 const PACE_NOISE: f64 = 0.1;
 /// A replica that is in the middle of one long epoch seems to get nowhere.
 const PACE_MIN: f64 = 0.25;
+/// A replica *lags* once rows have waited this long for it, for so much more of the time than they have not.
+const LAG: Duration = Duration::from_secs(1);
+const LAGGING_FOR: Duration = Duration::from_secs(4);
 
 pub struct Gauge {
     observed: Instant,
@@ -25,11 +28,19 @@ pub struct Gauge {
     age: Option<f64>,
     /// By how many seconds that grows in a second.
     growth: f64,
+    lagged: Duration,
 }
 
 impl Gauge {
     pub fn new(now: Instant) -> Gauge {
-        Gauge { observed: now, measured: Duration::ZERO, busy_workers: 0.0, age: None, growth: 0.0 }
+        Gauge {
+            observed: now,
+            measured: Duration::ZERO,
+            busy_workers: 0.0,
+            age: None,
+            growth: 0.0,
+            lagged: Duration::ZERO,
+        }
     }
 
     /// `busy_workers` is the sum of the members' busy shares, or `None` during a recovery or a handover.
@@ -49,6 +60,16 @@ impl Gauge {
         let weight = elapsed.div_duration_f64(SMOOTHING.min(self.measured)).min(1.0);
         self.growth += (grown / elapsed.as_secs_f64() - self.growth) * weight;
         self.busy_workers += (busy_workers - self.busy_workers) * weight;
+        self.lagged = match backlog_age > LAG && self.pace() <= 1.0 {
+            true => (self.lagged + elapsed).min(3 * LAGGING_FOR),
+            false => self.lagged.saturating_sub(elapsed),
+        };
+    }
+
+    /// Whether it has been behind for a while, without catching up. A large team does that while its members are only half
+    /// busy, since each stage waits for another of them.
+    pub fn lags(&self) -> bool {
+        self.lagged >= LAGGING_FOR
     }
 
     /// It is under 1 while the replica falls behind, and over 1 while it catches up.
@@ -66,6 +87,22 @@ impl Gauge {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_lasting_backlog_that_does_not_shrink_is_a_lag() {
+        let ever_lags = |age: fn(f64) -> f64| {
+            let start = Instant::now();
+            let mut gauge = Gauge::new(start);
+            (1..200).map(|tick| f64::from(tick) / 10.0).any(|seconds| {
+                let [elapsed, age] = [seconds, age(seconds)].map(Duration::from_secs_f64);
+                gauge.observe(start + elapsed, Some(1.0), age);
+                gauge.lags()
+            })
+        };
+        assert!(ever_lags(|_| 1.5));
+        assert!(!ever_lags(|seconds| 12.0 - seconds / 2.0));
+        assert!(!ever_lags(|seconds| if seconds % 10.0 < 3.0 { 1.5 } else { 0.5 }));
+    }
 
     #[test]
     fn fully_busy_workers_show_what_their_input_needs() {

@@ -169,9 +169,11 @@ impl Leader {
         let is_in_flux = crew.steering.catch_up.is_some()
             || ledger.is_building()
             || crew.furthest.0 < ledger.sealed().catalog.since.0 + NEW_CATALOG_EPOCHS;
+        let is_cheap = self.move_cost() == MoveCost::Low;
+        let is_busy = f64::from(sum) > BUSY_WHILE_LATE * count || is_cheap && busiest > BUSY_WHILE_LATE;
         match busiest / pace {
-            // Members that are mostly idle wait for the store or for a hot key, and more of them would not help.
-            _ if f64::from(sum) <= BUSY_WHILE_LATE * count => busiest.min(BUSY_MAX),
+            // Members that are mostly idle may be waiting for the store, which costly moves would make worse.
+            _ if !is_busy => busiest.min(BUSY_MAX),
             needed if self.is_late(now, crew) => needed.max(1.0),
             needed if is_in_flux => needed.min(BUSY_MAX),
             needed => needed,
@@ -182,7 +184,7 @@ impl Leader {
     fn is_late(&self, now: Instant, crew: &Crew) -> bool {
         let holds_back = self.ledger.replica(&crew.id).settings().backpressure;
         let held_back = if holds_back { self.sealer.waited(now) } else { Duration::ZERO };
-        crew.admission.backlog_age(now) + held_back > LATE
+        (crew.admission.backlog_age(now) + held_back > LATE || crew.gauge.lags())
             && crew.gauge.pace() <= 1.0
             && crew.steering.catch_up.is_none()
     }

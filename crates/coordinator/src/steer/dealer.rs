@@ -31,7 +31,7 @@ const DEAL_LASTS: Duration = Duration::from_secs(5);
 const DEALS_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 /// Until some team's workers are this busy, their time is mostly the fixed cost of epochs, and says little about the load.
 const BUSY_MIN: f64 = 0.25;
-/// Some team's workers must be this busy for a deal while the cost of moves is rising, and once it is high.
+/// Some team's workers must be this busy for a deal while the cost of moves is rising, and once it is high, unless they are strained.
 const EARLY_BUSY_MIN: f64 = 0.35;
 const COSTLY_BUSY_MIN: f64 = 0.6;
 /// A costly deal gives a team at most one more worker for so many that it has.
@@ -254,7 +254,11 @@ impl Dealer {
         let is_wanted = match cost {
             MoveCost::Low => is_uneven || sizes.iter().any(|size| *size < least),
             MoveCost::Rising => is_uneven && busy >= EARLY_BUSY_MIN,
-            MoveCost::High => is_uneven && busy >= COSTLY_BUSY_MIN,
+            MoveCost::High => {
+                is_uneven
+                    && (busy >= COSTLY_BUSY_MIN
+                        || neediest(0..teams.len(), &loads, sizes).is_some_and(|it| teams[it].is_strained))
+            }
         };
         if !is_wanted || self.is_shared {
             return None;
@@ -415,6 +419,8 @@ mod tests {
         assert_eq!(bench.run(100), 0);
         bench.load([4.5, 1.0, 1.0]);
         assert_eq!((bench.run(100), bench.sizes()), (2, vec![8, 10, 6]));
+        bench.teams[0].is_strained = true;
+        assert_eq!((bench.run(10), bench.sizes()), (3, vec![11, 7, 6]));
     }
 
     #[test]
