@@ -16,6 +16,8 @@ const AGE_SMOOTHING: Duration = Duration::from_millis(400);
 const PACE_NOISE: f64 = 0.1;
 /// A replica that is in the middle of one long epoch seems to get nowhere.
 const PACE_MIN: f64 = 0.25;
+/// The backlog of a replica at its limit swings by a second or two, so its trend is averaged over this long.
+const TREND_SMOOTHING: Duration = Duration::from_secs(10);
 /// A replica *lags* once rows have waited this long for it, for so much more of the time than they have not.
 const LAG: Duration = Duration::from_secs(1);
 const LAGGING_FOR: Duration = Duration::from_secs(4);
@@ -26,8 +28,9 @@ pub struct Gauge {
     busy_workers: f64,
     /// Of the backlog, in seconds.
     age: Option<f64>,
-    /// By how many seconds that grows in a second.
+    /// By how many seconds that grows in a second, just now and in the longer run.
     growth: f64,
+    trend: f64,
     lagged: Duration,
 }
 
@@ -39,6 +42,7 @@ impl Gauge {
             busy_workers: 0.0,
             age: None,
             growth: 0.0,
+            trend: 0.0,
             lagged: Duration::ZERO,
         }
     }
@@ -60,10 +64,16 @@ impl Gauge {
         let weight = elapsed.div_duration_f64(SMOOTHING.min(self.measured)).min(1.0);
         self.growth += (grown / elapsed.as_secs_f64() - self.growth) * weight;
         self.busy_workers += (busy_workers - self.busy_workers) * weight;
-        self.lagged = match backlog_age > LAG && self.pace() <= 1.0 {
+        let weight = elapsed.div_duration_f64(TREND_SMOOTHING.min(self.measured)).min(1.0);
+        self.trend += (grown / elapsed.as_secs_f64() - self.trend) * weight;
+        self.lagged = match backlog_age > LAG && !self.is_catching_up() {
             true => (self.lagged + elapsed).min(3 * LAGGING_FOR),
             false => self.lagged.saturating_sub(elapsed),
         };
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.measured >= MEASURED_MIN && self.trend < -PACE_NOISE
     }
 
     /// Whether it has been behind for a while, without catching up. A large team does that while its members are only half
@@ -99,7 +109,7 @@ mod tests {
                 gauge.lags()
             })
         };
-        assert!(ever_lags(|_| 1.5));
+        assert!(ever_lags(|seconds| 1.6 + 0.5 * (2.0 * seconds).sin()));
         assert!(!ever_lags(|seconds| 12.0 - seconds / 2.0));
         assert!(!ever_lags(|seconds| if seconds % 10.0 < 3.0 { 1.5 } else { 0.5 }));
     }

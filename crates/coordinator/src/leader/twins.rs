@@ -185,8 +185,8 @@ impl Leader {
         let holds_back = self.ledger.replica(&crew.id).settings().backpressure;
         let held_back = if holds_back { self.sealer.waited(now) } else { Duration::ZERO };
         (crew.admission.backlog_age(now) + held_back > LATE || crew.gauge.lags())
-            && crew.gauge.pace() <= 1.0
-            && crew.steering.catch_up.is_none()
+            && !crew.gauge.is_catching_up()
+            && !crew.steering.is_reloading(now)
     }
 
     /// The share of its members' memory that a replica's state takes.
@@ -217,7 +217,7 @@ impl Leader {
             let is_sound = self.has_started(crew) && !crew.steering.is_reloading(now);
             let patience = if is_sound && !is_costly { STRAGGLING_MAX } else { STARTING_MAX };
             outlook.has_straggler |=
-                crew.straggling_since.is_some_and(|since| now - since > patience) && crew.gauge.pace() <= 1.0;
+                crew.straggling_since.is_some_and(|since| now - since > patience) && !crew.gauge.is_catching_up();
             outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
             let is_refused = |crew: &Crew| self.store_refusal(crew).is_some();
             outlook.is_store_full |= is_refused(crew) && self.twin_of(crew).is_none_or(is_refused);
