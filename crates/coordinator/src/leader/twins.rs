@@ -223,6 +223,15 @@ impl Leader {
             outlook.is_store_full |= is_refused(crew) && self.twin_of(crew).is_none_or(is_refused);
             outlook.memory = outlook.memory.max(crew.lacks_memory().into()).max(self.memory_share(crew));
         }
+        if !is_costly {
+            // Under a flood the two sides may be held up by different teams.
+            let of_side = |side| {
+                let crews = self.crews_of(pool).filter(|crew| crew.id.twin == side && self.has_started(crew));
+                crews.map(|crew| self.pressure(now, crew)).fold(0.0, f64::max)
+            };
+            outlook.busiest = outlook.busiest.max(of_side(Twin::A).min(of_side(Twin::B)));
+        }
+        outlook.deals_slowly = self.move_cost() == MoveCost::High;
         outlook
     }
 }

@@ -53,6 +53,8 @@ pub struct Outlook {
     pub is_recovering: bool,
     /// Workers are changing teams for the load, or are about to.
     pub is_dealing: bool,
+    /// That would take several costly steps.
+    pub deals_slowly: bool,
     /// Some twin has long been behind the other.
     pub has_straggler: bool,
     pub has_stopped_table: bool,
@@ -163,16 +165,20 @@ impl Twinning {
     }
 
     /// Producers keep their backlog to themselves, so only time tells it from a load that is too high.
-    fn bearable_strain(&self) -> Duration {
+    fn bearable_strain(&self, pool: Outlook) -> Duration {
         let catching_up = OUTAGE.mul_f64(self.usually_busy / (1.0 - self.usually_busy));
-        if self.was_misdealt { STRAIN_MAX } else { STRAIN_MAX.min(STRAIN_MIN + catching_up) }
+        match self.was_misdealt {
+            true if pool.deals_slowly => LATENESS_MAX,
+            true => STRAIN_MAX,
+            false => STRAIN_MAX.min(STRAIN_MIN + catching_up),
+        }
     }
 
     fn find_obstacle(&self, now: Instant, pool: Outlook) -> Option<&'static str> {
         let has_twins = self.has_twins();
         let is_small = self.shrunk_since.is_some_and(|since| !has_twins || now - since >= SHRUNK_PATIENCE);
         let is_busy = if has_twins {
-            self.strain >= self.bearable_strain() || self.lateness >= LATENESS_MAX
+            self.strain >= self.bearable_strain(pool) || self.lateness >= LATENESS_MAX
         } else {
             pool.busiest > self.busy_for_twins || pool.is_late
         };
@@ -252,6 +258,8 @@ mod tests {
         let misdealt = &mut made_at(0.0);
         misdealt.review(misdealt.reviewed + Duration::from_secs(1), Outlook { is_dealing: true, ..at(1.0) });
         assert_eq!(next_change(misdealt, at(1.0)), Some((Change::EndTwins, 18)));
+        let stepwise = Outlook { is_dealing: true, deals_slowly: true, ..at(1.0) };
+        assert_eq!(next_change(&mut made_at(0.0), stepwise), Some((Change::EndTwins, 119)));
     }
 
     #[test]
