@@ -278,9 +278,9 @@ async def busy_backups(cluster, traffic, rng):
         copying = asyncio.create_task(run_tool(cluster, "backup", "--store", "s3://audit/cluster", "--to", backup))
         await bucket.next_request("tool GET .*/state/")
         await cluster.crash(rng.choice(WORKERS), seconds=1)
-        for _ in range(3):
-            await bucket.next_request(r"c\d DELETE")
-            await sleep(2)
+        await sleep(21)  # Two of the collector's rounds, in which the backup's lease may leave it nothing to delete.
+        await bucket.next_request(r"c\d DELETE")
+        await sleep(2)
         bucket.stalled = lambda node, verb, key: False
         await copying
 

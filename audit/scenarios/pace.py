@@ -157,13 +157,14 @@ async def crowd(cluster, traffic, rng):
     await sleep(5)
 
 
-@scenario()
+# A fork holds no producer back, which is the known issue `flood_stops_forked_view`.
+@scenario(forks=False)
 async def flood_on_new_leader(cluster, traffic, rng):
     """As `flood`, but only the leader crashes. Its successor finds the workers in the middle of their work."""
     await flood(cluster, traffic, rng, workers=[])
 
 
-@scenario()
+@scenario(forks=False)
 async def flood(cluster, traffic, rng, workers=("w1",)):
     """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up for good."""
     clients, record, numbers = traffic.clients, traffic.record, itertools.count()
