@@ -249,6 +249,20 @@ def slow_workers_restart_large_epoch(slowed=3):  # Control: 0.
         return not is_shown(), f"the epoch is shown after {time.time() - began:.0f} s: {is_shown()}; moves: {moves}; stopped: {stops(cluster)}"
 
 
+@bug
+def flood_stops_forked_view(limit="2s"):  # Control: "1h".
+    """P29, P57. A fork holds no producer back, so a flood takes a sound but costly view past `max_lag`, which is shortened here."""
+    with cluster_of(1, "--view-cpu-limit", limit) as cluster:
+        cluster.run("""CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t;
+                       CREATE MATERIALIZED VIEW v AS SELECT sum(length(md5(repeat(id::text, 8000)))) FROM t""")
+        cluster.run("ALTER POOL default SET (max_lag = '3 seconds')")
+        began, batches = time.time(), 0
+        while time.time() < began + 10 and not stops(cluster):
+            batches += send_csv(cluster, "t", "id", map(str, range(10_000, 20_000))) == 200
+            time.sleep(0.1)
+        return bool(stops(cluster)), f"{batches} batches were acknowledged; stopped: {stops(cluster)}"
+
+
 if __name__ == "__main__":
     for name in [name for name, case in CASES.items() if case.__module__ != __name__]:  # Those of the imported files.
         del CASES[name]
