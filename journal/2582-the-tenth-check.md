@@ -1,6 +1,18 @@
 # 2582: The tenth check, and a full store that stays full
 
-This check ran on `a982b663`, after the reviews of journals 2610 to 2690 and their fixes. [The manual](../docs/explanation/verification.md) has its results.
+This check ran on `a982b663`, after the reviews of journals 2610 to 2690 and their fixes. No run found a wrong answer, a lost or doubled row, or a message out of order.
+
+## The runs
+
+Each ran once, on one machine of 32 cores that they shared, with an optimized build of `a982b663` without link-time optimization. `check.py` does not judge its limits of 2 s and 5 s above a load of 30, which six scenarios reached.
+
+| Checker | Result |
+| --- | --- |
+| `check.py --seed 70108` | 42 of 43 scenarios passed. **In `full_store`, a `DROP` gave no room back within 150 s.** |
+| the outside checker's `chaos`, on Courier's 1,200 views at 10,000 events a second | It passed. Results took at most 2.4 s, after every node was killed. |
+| its upgrade from the first release, on the same views | All 1,200 were right. |
+| the 234 cases of the outside review | None stood. Five of them ran in their [rewritten form](../audit/cases). |
+| its 21 attacks and stalls, and 14 PostgreSQL tools | All passed. |
 
 ## A DROP that freed nothing
 
