@@ -28,7 +28,7 @@ The last two had the threshold of [3221](3221-costly-moves-take-turns.md) lowere
 | 8,000 at seven times: the busiest worker at 83% to 97% | lasted | 1.1 s through a kill, a freeze, a thaw (0.9 s) and a join; 5.4 s after the leader's death, when they were overloaded |
 | 8,000 at five times, with 450 cheap views that mislead the first deal | lasted | 1.1 s before the first deal for load; 0.7 s through the same four faults; 0.9 s after the leader's death |
 
-At first, lateness did not count while the pace was over 1. But at full speed the backlog swings between 1 and 2 s, so that held half of the time, and twins outlasted a flood of 42 s. Judging that over 10 s was not enough, probably because the two sides were dealt differently and so were held up by different teams. While moves are cheap, one strained team on each side now counts.
+At first, lateness did not count while the pace was over 1. But at full speed the backlog swings between 1 and 2 s, so that held half of the time, and twins outlasted a flood of 42 s. Judging that over 10 s was not enough, probably because the two sides were dealt differently and so were held up by different teams. While moves are cheap, one strained team on each side now counts. The same flood then ended twins after 35 s, in one run on six crowded cores. Before all these changes a flood took 9 to 15 s on idle cores, so short runs at full speed are probably slower now.
 
 ## Views that are created one at a time
 
