@@ -29,3 +29,6 @@ The list changes at one epoch and the rows at a later one. It is now a known iss
 ## Open questions
 - An enum's new list should take effect in the epoch in which the copy does, or the table should be unreadable in between.
 - Sinks through forks have not been tried with pools, twins, policies or restores by anybody but their author.
+
+## Afterwards
+The change to Kafka tables, `cab74cb9`, was reverted. A table that stops with a clear message is better than one that goes on with a hole.

@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,16 +38,14 @@ const FIRST_PARTITIONS: &str = "partitions";
 const UNUSUAL_KEYS: &str = "spellings";
 /// The producer whose position is one more than the id that the table had when its source's table was last truncated.
 const SOURCE_TRUNCATED: &str = "truncated";
-/// The producer whose position is 1 once records from before the table's creation have been dropped unread.
-const LACKS_OLD_RECORDS: &str = "lacking";
 /// The producers whose positions store an [`Absence`].
 const ABSENCE: [&str; 2] = ["complete", "doubt"];
 
 /// What a survey found out about a partition that is not being read.
 #[derive(Clone)]
 pub(super) enum Finding {
-    /// It can be read from this position. If that is news to the log, it must be sealed first.
-    Readable { position: Position, news: Option<News> },
+    /// It can be read from this position. Unless the log has that already, it must be sealed first.
+    Readable { position: Position, is_sealed: bool },
     /// It ends before this offset, up to which it was read. The log does not say so yet.
     Truncated(u64),
     /// It can't be read without skipping records, for this reason.
@@ -61,34 +58,19 @@ pub(super) fn truncation(offset: u64) -> String {
     format!("it has been truncated: what is left of the records that were read ends before offset {offset}")
 }
 
-/// Why a partition is to be read from a position that the log does not have.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum News {
-    /// No gateway has seen it. Its records before this offset are older than the table.
-    Unseen { old_end: u64 },
-    /// The broker has dropped some of those before they were read.
-    LacksOldRecords,
-}
-
-/// Compares a partition's progress with the first offset that its broker has. `old` are the offsets of the records that are
-/// older than the table. If no gateway has seen it, it is to be read from the first of them.
-///
-/// A new table begins with the very records that the topic's retention drops next, so it must be able to go on without them.
-fn judge(progress: Progress, start: u64, old: Range<u64>) -> Finding {
-    let (Position { offset, last }, news) = match progress {
+/// Compares a partition's progress with the first offset that its broker has. If no gateway has seen it, it is to be read
+/// from the offset `first`.
+fn judge(progress: Progress, start: u64, first: u64) -> Finding {
+    let Position { offset, last } = match progress {
         Progress::Truncated(offset) => return Finding::Broken(truncation(offset)),
-        Progress::At(position) => (position, None),
-        Progress::Unseen => (Position { offset: old.start, last: None }, Some(News::Unseen { old_end: old.end })),
+        Progress::At(position) => position,
+        Progress::Unseen => Position { offset: first, last: None },
     };
-    if start <= offset {
-        Finding::Readable { position: Position { offset, last: last.filter(|last| last.offset >= start) }, news }
-    } else if start <= old.end {
-        Finding::Readable {
-            position: Position { offset: start, last: None },
-            news: news.or(Some(News::LacksOldRecords)),
-        }
-    } else {
+    if offset < start {
         Finding::Broken(format!("the broker has dropped its records from offset {offset}, which were never read"))
+    } else {
+        let position = Position { offset, last: last.filter(|last| last.offset >= start) };
+        Finding::Readable { position, is_sealed: progress != Progress::Unseen }
     }
 }
 
@@ -151,10 +133,7 @@ impl Feed {
             let marks = [self.patient_mark(ABSENCE[0]).await, self.patient_mark(ABSENCE[1]).await];
             let absence = Absence::from_marks(marks, self.now_ms());
             let has_truncated_rows = self.patient_mark(SOURCE_TRUNCATED).await == self.table_mark();
-            let lacks_old_records = self.patient_mark(LACKS_OLD_RECORDS).await > 0;
-            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, lacks_old_records, absence)
-                .run()
-                .await?;
+            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, absence).run().await?;
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
@@ -223,22 +202,14 @@ impl Feed {
                 // A truncation is final, and a broker may name too low an end. So only a fetch can prove one.
                 Progress::At(Position { offset, .. }) if offset > ends[id] => {
                     match self.client.reach(*id, offset).await? {
-                        Reach::Reached => judge(progress, starts[id], 0..0),
+                        Reach::Reached => judge(progress, starts[id], offset),
                         Reach::Behind => Finding::Unreachable(truncation(offset)),
                         Reach::OutOfRange => Finding::Truncated(offset),
                     }
                 }
                 // All records of a partition that was added were written while the table existed, so none may be missing.
-                _ if *id as u64 >= *first_count => judge(progress, starts[id], 0..0),
-                Progress::At(Position { offset, .. }) if offset < starts[id] => {
-                    let old_end = self.mark(format!("{id}:old")).await.map_err(|error| error.to_string())?;
-                    judge(progress, starts[id], 0..old_end)
-                }
-                _ => judge(
-                    progress,
-                    starts[id],
-                    Some(firsts[id]).filter(|it| *it < u64::MAX).unwrap_or(ends[id])..ends[id],
-                ),
+                _ if *id as u64 >= *first_count => judge(progress, starts[id], 0),
+                _ => judge(progress, starts[id], Some(firsts[id]).filter(|it| *it < u64::MAX).unwrap_or(ends[id])),
             });
         }
         Ok(findings)
@@ -288,15 +259,6 @@ impl Feed {
         format!("{PRODUCER_PREFIX}kafka:{}:{name}", self.topic.source.errors.0).into()
     }
 
-    pub fn note_news(&self, upload: &mut Upload, partition: i32, news: News) {
-        let mark = match news {
-            News::Unseen { old_end: 0 } => return,
-            News::Unseen { old_end } => (self.producer(format!("{partition}:old")), old_end),
-            News::LacksOldRecords => (self.producer(LACKS_OLD_RECORDS), 1),
-        };
-        upload.batch.marks.push(mark);
-    }
-
     /// Has a batch record that the table may have keys in unusual spellings.
     pub fn note_unusual_keys(&self, upload: &mut Upload) {
         upload.batch.marks.push((self.producer(UNUSUAL_KEYS), 1));
@@ -326,21 +288,5 @@ impl Feed {
             upload.batch.marks.extend(names.into_iter().zip(progress.to_marks()));
         }
         upload
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn kafka_new_table_races_retention() {
-        let from = |start| match judge(Progress::At(Position { offset: 20, last: None }), start, 0..100) {
-            Finding::Readable { position, news } => Some((position.offset, news)),
-            _ => None,
-        };
-        assert_eq!(from(20), Some((20, None)));
-        assert_eq!(from(100), Some((100, Some(News::LacksOldRecords))));
-        assert_eq!(from(101), None, "a record that was written while the table existed is never skipped");
     }
 }

@@ -20,7 +20,7 @@ use super::avro::{ALLOCATION_BYTES_MAX, Schemas};
 use super::buffer::{Buffer, Diverged};
 use super::compaction::Absence;
 use super::debezium::TRUNCATED;
-use super::feed::{Feed, Finding, News, SURVEY_INTERVAL, truncation};
+use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
 use super::position::Progress;
 use super::records::{Stretch, chunks, event_times};
 use super::rejections::{Rejected, RejectionLog};
@@ -36,8 +36,6 @@ const QUIET_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long the topic's settings are used before the brokers are asked again.
 const SETTINGS_AGE_MAX: Duration = Duration::from_secs(10);
-
-const LACKS_OLD_RECORDS: &str = "the brokers dropped some that are older than the table before they were read";
 
 /// What some records become.
 #[derive(Default)]
@@ -74,8 +72,6 @@ pub(super) struct Reader {
     has_unusual_keys: bool,
     /// Whether the table keeps rows that its source has truncated.
     has_truncated_rows: bool,
-    /// Whether a partition has had [`News::LacksOldRecords`].
-    lacks_old_records: bool,
     /// The partitions that the last survey found unreadable, and why.
     unread: BTreeMap<i32, String>,
     /// Whether some of those may become readable, with records that a merge must wait for.
@@ -98,7 +94,6 @@ impl Reader {
         sequence: u64,
         has_unusual_keys: bool,
         has_truncated_rows: bool,
-        lacks_old_records: bool,
         absence: Absence,
     ) -> Reader {
         let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
@@ -111,7 +106,6 @@ impl Reader {
             records_max: BATCH_RECORDS_MAX,
             has_unusual_keys,
             has_truncated_rows,
-            lacks_old_records,
             unread: BTreeMap::new(),
             has_unreachable: false,
             waiting_since: None,
@@ -166,8 +160,8 @@ impl Reader {
 
     async fn heed(&mut self, findings: Vec<(i32, Finding)>) -> Result<(), End> {
         let news = findings.iter().filter_map(|(partition, finding)| match finding {
-            Finding::Readable { position, news: news @ Some(_) } => Some((*partition, Progress::At(*position), *news)),
-            Finding::Truncated(offset) => Some((*partition, Progress::Truncated(*offset), None)),
+            Finding::Readable { position, is_sealed: false } => Some((*partition, Progress::At(*position))),
+            Finding::Truncated(offset) => Some((*partition, Progress::Truncated(*offset))),
             _ => None,
         });
         self.record(&news.collect::<Vec<_>>()).await?;
@@ -197,10 +191,7 @@ impl Reader {
         let stale =
             |why| format!("table \"{}\" may have rows that topic \"{}\" has deleted: {why}", table.name, source.topic);
         let doubts = self.absence.problem().into_iter().chain(self.has_truncated_rows.then_some(TRUNCATED));
-        let lack =
-            || format!("table \"{}\" lacks records of topic \"{}\": {LACKS_OLD_RECORDS}", table.name, source.topic);
-        let doubts = doubts.map(stale).chain(self.lacks_old_records.then(lack));
-        let problems = problems.iter().map(|why| topic.problem(why)).chain(doubts);
+        let problems = problems.iter().map(|why| topic.problem(why)).chain(doubts.map(stale));
         self.feed.context.report(problems.collect());
     }
 
@@ -296,7 +287,7 @@ impl Reader {
                     let offset = queue.fetched.offset;
                     // If the record that differs was never sealed, the next reader checks the last one that was.
                     if queue.records.is_empty() {
-                        self.record(&[(partition, Progress::Truncated(offset), None)]).await?;
+                        self.record(&[(partition, Progress::Truncated(offset))]).await?;
                     }
                     return Err(format!("partition {partition}: {}", truncation(offset)).into());
                 }
@@ -458,19 +449,10 @@ impl Reader {
     }
 
     /// Seals progress that comes with no records.
-    async fn record(&mut self, found: &[(i32, Progress, Option<News>)]) -> Result<(), End> {
-        let batch = |feed: &Feed, number| {
-            let mut upload =
-                feed.batch(number, &Vec::from_iter(found.iter().map(|(id, progress, _)| (*id, *progress))));
-            for (partition, _, news) in found {
-                news.inspect(|news| feed.note_news(&mut upload, *partition, *news));
-            }
-            upload
-        };
-        while !found.is_empty() && !self.seal(batch(&self.feed, self.sequence + 1)).await? {
+    async fn record(&mut self, progress: &[(i32, Progress)]) -> Result<(), End> {
+        while !progress.is_empty() && !self.seal(self.feed.batch(self.sequence + 1, progress)).await? {
             self.report();
         }
-        self.lacks_old_records |= found.iter().any(|(.., news)| *news == Some(News::LacksOldRecords));
         Ok(())
     }
 
