@@ -1,6 +1,6 @@
 # 0323: The full run of Courier, and why it misses 2M events a second
 
-[The page on many machines](../docs/explanation/scale.md#300-workers-for-ten-minutes) has the two final runs. This page has the runs before them, and what the stalls were.
+[The page on many machines](3321-runs-on-many-machines-before-the-first-release.md#300-workers-for-ten-minutes) has the two final runs. This page has the runs before them, and what the stalls were.
 
 ## The earlier runs
 All had 300 workers on 50 machines, 40,000 subscribers and seed 5. The first, the next two and the last were each on another set of machines, and the code changed in between.

@@ -1,6 +1,6 @@
 # 0401: Earlier runs on many machines
 
-This is the record of the runs up to commit `c444caf`, with the comparisons between commits. [The page on many machines](../docs/explanation/scale.md) has only the latest figures.
+This is the record of the runs up to commit `c444caf`, with the comparisons between commits. [The page on many machines](3321-runs-on-many-machines-before-the-first-release.md) has only the latest figures.
 
 All of this ran on virtual machines of a shared cloud, with 4 GiB a core, joined by tunnels that use the machines' own cores.
 Their speeds differ by a factor of two or more, and now and then one freezes for a second. The store was SeaweedFS 4.48 with

@@ -166,7 +166,7 @@ The cluster has *recovered* once newly due events have a p99 under 2 s. "Never" 
 | Worst freshness after a worker becomes a straggler, s | **12.2**, 5.6, 5.4 |
 | Seconds until it has recovered | **never**, 8, 9 |
 
-The host was busy during the first run, in which results never got back under 2 s after the kill. [The page on many machines](../docs/explanation/scale.md#faults-over-a-large-state) has a kill and a pause at a lower rate.
+The host was busy during the first run, in which results never got back under 2 s after the kill. [The page on many machines](3321-runs-on-many-machines-before-the-first-release.md#faults-over-a-large-state) has a kill and a pause at a lower rate.
 
 ## Many subscribers
 

@@ -722,6 +722,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3170](3170-twenty-four-workers-on-idle-cores.md) Twenty-four workers on idle cores
 - [3200](3200-tests-that-fail-by-chance.md) Tests that fail by chance
 - [3210](3210-a-seed-is-the-same-run-on-the-real-engine.md) A seed is the same run on the real engine too
+- [3220](3220-one-measure-for-twins.md) One measure makes twins and ends them
+- [3221](3221-costly-moves-take-turns.md) Costly moves take turns
 - [3240](3240-a-large-pool-spreads-its-state-further.md) A large pool spreads its state further
 - [3241](3241-three-operators-that-held-up-one-member.md) Three operators that held up one member
 - [3242](3242-a-kernels-fuel.md) A kernel's fuel lasted a tenth of a second
@@ -730,10 +732,15 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3280](3280-a-sink-sends-every-saved-epoch.md) A sink sends every epoch that any team has saved
 - [3281](3281-histories-and-labels.md) A replacement over a history, and an enum's order
 - [3282](3282-proxies-retention-and-tokens.md) A proxy's limit, a topic's retention, and tokens for sinks
+- [3290](3290-a-review-of-the-mended-losses.md) A review of the mended losses
+- [3300](3300-the-promises-of-the-new-features.md) The promises of the new features, and one wrong answer
+- [3301](3301-unwritten-blocks-hide-the-overhead.md) Unwritten blocks hide the heap's overhead
 - [3310](3310-benchmarks-before-the-first-release.md) Benchmarks before the first release
 - [3311](3311-the-first-release-against-cells-and-early-epochs.md) The first release against cells and early epochs
 - [3312](3312-changes-before-the-first-release.md) Changes before the first release
 - [3313](3313-a-manual-of-the-present.md) A manual of the present
 - [3320](3320-the-full-run-with-teams-and-twins.md) The full run with teams and twins
+- [3321](3321-runs-on-many-machines-before-the-first-release.md) Runs on many machines before the first release
 - [3340](3340-vnodes-move-in-bundles.md) Vnodes move in bundles
 - [3341](3341-a-congested-store.md) A congested store
+- [3350](3350-a-review-of-portions-bundles-and-wider-placements.md) A review of portions, bundles and wider placements
