@@ -55,9 +55,6 @@ pub struct Flags {
     /// How long one statement may compute. Waiting for the cluster or for the client does not count
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     statement_timeout: Duration,
-    /// It has no effect, since no plan depends on statistics
-    #[arg(hide = true, long)]
-    no_replan: bool,
     /// Divide a pool into teams from this many workers on. It is for tests and measurements. Give it to every gateway
     #[arg(long, hide = true, default_value_t = freshet_gateway::TEAMS_FROM_WORKERS as u32, value_parser = clap::value_parser!(u32).range(1..))]
     teams_from: u32,

@@ -18,12 +18,9 @@ pub struct Flags {
     /// user's cache directory]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
-    /// Not used. The manual of the first release gives it
-    #[arg(long, hide = true)]
-    gateway: Option<String>,
 }
 
-pub async fn run(Flags { store, cache, .. }: Flags) -> Result<()> {
+pub async fn run(Flags { store, cache }: Flags) -> Result<()> {
     let cache_folder = |cluster| cache_root(cache).join(freshet_worker::cache_folder_name(cluster));
     let Some(mut upgrade) = Upgrade::prepare(&store, cache_folder).await? else {
         return print(format_args!("the store is in format {FORMAT} already"));

@@ -1,17 +1,22 @@
-//! Imports a store of format 2: in place, by [`Upgrade`], or into another store, by [`restore`].
+//! Imports a store of format 2 or 3: in place, by [`Upgrade`], or into another store, by [`restore`].
 //!
 //! Batches and state are kept as they are, so no view is computed again, and none loses rows that have expired. Only the
 //! ledger and the catalogs, pages and indexes that it refers to are written anew. All of that is first made in memory,
 //! so whatever can't be carried over is refused before anything is written.
 //!
-//! - `read` adds up the old log, with the frozen code of `freshet-format2`.
-//! - `convert` turns frozen values into live ones. Whoever changes a stored type says there what an old store gets.
+//! - `read` adds up the old log, with the frozen code of `freshet-format2` or `freshet-format3`.
+//! - `from_format_2` turns values of format 2 into those of format 3.
+//! - `convert` turns values of format 3 into live ones. Whoever changes a stored type says there what an old store gets.
 //! - `rewrite` converts a ledger together with all that it refers to.
 
 mod convert;
+mod earlier;
 mod finite_times;
+mod from_format_2;
 mod read;
 mod rewrite;
+#[cfg(test)]
+mod samples;
 mod tree;
 mod upgrade;
 
@@ -19,6 +24,8 @@ use freshet_coordinator::{BackupError, Copied, PATIENCE, restore_found, unless_f
 use freshet_protocol::Timestamp;
 use freshet_store::{Found, OpenError, StoreError};
 
+use earlier::Earlier;
+use rewrite::rewrite;
 pub use upgrade::Upgrade;
 
 /// Why a store has not been imported.
@@ -27,7 +34,7 @@ pub enum ImportError {
     #[error("{0} is not a cluster's store")]
     NoCluster(String),
     #[error(
-        "a coordinator is still writing to {0}. Stop all nodes, and run this again. The store is still in format 2"
+        "a coordinator is still writing to {0}. Stop all nodes, and run this again. The store is still in its earlier format"
     )]
     Running(String),
     /// The store holds something that this version has no place for. The text says what to do about it.
@@ -46,9 +53,15 @@ pub enum ImportError {
 /// As [`freshet_coordinator::restore`], from a backup or a copy of any released format. That is left as it is.
 pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, ImportError> {
     match Found::unless_failing_for(from, PATIENCE).await {
-        Err(OpenError::Earlier { .. }) => {
-            let found = read::open(from).await?;
-            let import = async { rewrite::rewrite(&found.store, read::ledger(&found.store).await?).await };
+        Err(OpenError::Earlier { found: format, .. }) => {
+            let found = read::open(from, format).await?;
+            let store = &found.store;
+            let import = async {
+                match Earlier::of(format) {
+                    Earlier::Two => rewrite::<freshet_format2::log::Ledger>(store, read::ledger(store).await?).await,
+                    Earlier::Three => rewrite::<freshet_format3::log::Ledger>(store, read::ledger(store).await?).await,
+                }
+            };
             let imported = unless_failing(&[&found], import).await?;
             Ok(restore_found(&found, Some(&imported), to, now).await?)
         }

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_coordinator::{Census, Imported};
-use freshet_format2::log::Ledger;
-use freshet_protocol::{Epoch, Extent, Kind};
+use freshet_coordinator::{Census, Imported, Ledger};
+use freshet_protocol::{Extent, Kind};
 use freshet_store::{Block, Store};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 
-use crate::read::{self, READS_MAX};
+use crate::earlier::{OldBlock, OldLedger};
+use crate::read::READS_MAX;
 use crate::tree::Tree;
 use crate::{ImportError, convert};
 
@@ -20,22 +20,23 @@ const OBJECT_BYTES: u64 = 4 << 20;
 /// Plans nest up to 1,000 deep, and a conversion takes several frames for each level.
 const STACK_BYTES: usize = 256 << 20;
 
-pub async fn rewrite(store: &Store, old: Ledger) -> Result<Imported, ImportError> {
-    let newest = match old.sealed().catalog.extent {
+pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, ImportError> {
+    let (format, end) = (L::FORMAT, old.end());
+    let newest = match end.catalog {
         Some(extent) => {
-            let extent = Tree::of(&extent).into_type()?;
-            let block = store.read_one(extent).await?;
-            on_deep_stack(|| {
-                let newest = read::decode(store, extent, &block)?;
-                convert::admit(&newest).and_then(|()| convert::catalog(&newest))
-            })?
+            let bytes = &store.read_one(extent).await?;
+            on_deep_stack(|| OldBlock { format, store, extent, bytes }.newest_catalog())?
         }
         None => Default::default(),
     };
+    let mut ledger = Tree::of(&convert::ledger(&old.into_format_3(&newest)?)?);
     let mut extents = BTreeSet::<Extent>::new();
-    Tree::of(&old).replace("Extent", |extent| Ok(extents.insert(extent)))?;
+    ledger.replace("Extent", |extent| {
+        extents.insert(extent);
+        Ok(extent)
+    })?;
     // No collector of the old cluster takes so young an object for garbage, and its coordinators still start beside one.
-    let born = Epoch(old.sealed().epoch.next().0);
+    let born = end.epoch.next();
     let rewritten = Store::over(Arc::new(InMemory::new()), rand::random());
     let (mut places, mut objects) = (BTreeMap::new(), Vec::<freshet_store::Object>::new());
 
@@ -45,10 +46,11 @@ pub async fn rewrite(store: &Store, old: Ledger) -> Result<Imported, ImportError
     let read = |extent| store.read_one(extent).map_ok(move |block| (extent, block));
     let mut blocks = stream::iter(stale).map(read).buffered(READS_MAX);
     while let Some((extent, block)) = blocks.try_next().await? {
+        let old = OldBlock { format, store, extent, bytes: &block };
         if extent.object.kind == Kind::History {
-            censuses.insert(extent, Census::of(&convert::page(&read::decode(store, extent, &block)?)?));
+            censuses.insert(extent, Census::of(&old.page()?));
         }
-        let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(store, extent, &block))?);
+        let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(&old))?);
         if objects.last().is_none_or(|object| object.key().kind != kind || object.size() >= OBJECT_BYTES) {
             objects.push(rewritten.object(kind, born));
         }
@@ -56,18 +58,19 @@ pub async fn rewrite(store: &Store, old: Ledger) -> Result<Imported, ImportError
     }
     let rewritten_keys = objects.iter().map(|object| object.key()).collect();
     rewritten.put_all(objects, false).await;
-    let mut ledger = convert::ledger(&old, &newest, &places)?;
+    ledger.replace("Extent", |extent| Ok(places.get(&extent).copied().unwrap_or(extent)))?;
+    let mut ledger: Ledger = ledger.into_type()?;
     let censuses: BTreeMap<_, _> = censuses.into_iter().map(|(extent, census)| (places[&extent], census)).collect();
     ledger.pages.iter_mut().for_each(|page| page.census = censuses[&page.extent]);
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }
 
-fn convert_block(store: &Store, extent: Extent, block: &[u8]) -> Result<Block, ImportError> {
-    Ok(match extent.object.kind {
-        Kind::Catalog => Block::pack(&convert::catalog(&read::decode(store, extent, block)?)?.encode()),
-        Kind::History => Block::of(&convert::page(&read::decode(store, extent, block)?)?),
+fn convert_block(old: &OldBlock) -> Result<Block, ImportError> {
+    Ok(match old.extent.object.kind {
+        Kind::Catalog => Block::pack(&old.catalog()?.encode()),
+        Kind::History => Block::of(&old.page()?),
         // A ledger refers to state only through indexes.
-        Kind::State => Block::of(&convert::index(&read::decode(store, extent, block)?)?),
+        Kind::State => Block::of(&old.index()?),
         Kind::Segment => unreachable!("batches are kept as they are"),
     })
 }

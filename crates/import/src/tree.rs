@@ -3,6 +3,8 @@
 //! Serde would drop a field that the new type lacks, and fill in a missing `Option`. So each result is turned back into
 //! a tree, which must equal the one that it was made from. Types may be renamed, and fields and variants reordered.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_content::{Data, Deserializer, Serializer};
@@ -11,6 +13,11 @@ use crate::ImportError;
 
 type Value = serde_content::Value<'static>;
 type Result<T = ()> = std::result::Result<T, ImportError>;
+
+/// These stand for the `None`, the empty list or set, and the empty map of any type.
+pub const NONE: Option<()> = None;
+pub const EMPTY: &[()] = &[];
+pub const EMPTY_MAP: BTreeMap<(), ()> = BTreeMap::new();
 
 /// A value with the names of its types, fields and variants.
 pub struct Tree(Value);

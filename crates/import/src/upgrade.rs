@@ -17,12 +17,16 @@ use std::time::Duration;
 
 use freshet_coordinator::{Imported, PATIENCE, unless_failing};
 use freshet_protocol::ObjectKey;
-use freshet_store::{ClusterId, Found, OpenError, StoreError};
+use freshet_protocol::version::Format;
+use freshet_store::{ClusterId, Found, OpenError, Store};
+use tokio::time::{sleep, timeout};
 
-use crate::read::{self, entry_path};
-use crate::{ImportError, rewrite};
+use crate::ImportError;
+use crate::earlier::Earlier;
+use crate::read::{self, entry_path, ledger_to_continue};
+use crate::rewrite::rewrite;
 
-/// A leader writes an entry at least once a second, and a standby takes over from a silent one in less than this.
+/// Unless it rests, a leader writes an entry once a second, and a standby takes over from a silent one in less than this.
 const QUIET_TIME: Duration = Duration::from_secs(3);
 /// What the fence holds. All attempts write the same, and convert the same ledger, so it does not matter which wins.
 const FENCE: &str = "upgraded";
@@ -52,32 +56,28 @@ impl Upgrade {
         location: &str,
         cache_folder: impl FnOnce(ClusterId) -> PathBuf + Send + 'static,
     ) -> Result<Option<Upgrade>, ImportError> {
-        let (found, is_earlier) = match Found::unless_failing_for(location, PATIENCE).await {
-            Err(OpenError::Earlier { .. }) => (read::open(location).await?, true),
-            found => (found?, false),
+        let (found, format) = match Found::unless_failing_for(location, PATIENCE).await {
+            Err(OpenError::Earlier { found, .. }) => (read::open(location, found).await?, Some(Earlier::of(found))),
+            found => (found?, None),
         };
         let identity = found.identity.clone().ok_or_else(|| ImportError::NoCluster(location.to_owned()))?;
         found.check_runnable(identity).await?;
-        if !is_earlier {
-            return Ok(None);
-        }
+        let Some(format) = format else { return Ok(None) };
         let (store, cluster) = (&found.store, found.store.cluster_id());
         store.keep_bookmark_in(move || cache_folder(cluster)).await;
         let import = async {
-            let last_entry = async || store.list("log").await.pop();
-            let before = last_entry().await;
-            tokio::time::sleep(QUIET_TIME).await;
-            if last_entry().await != before {
+            if has_leader(store, format).await {
                 return Err(ImportError::Running(location.to_owned()));
             }
-            let ledger = read::ledger(store).await?;
-            if ledger.next_entry < store.bookmark() {
-                return Err(StoreError::WentBack(store.stored_name(entry_path(ledger.next_entry))).into());
+            match format {
+                Earlier::Two => rewrite::<freshet_format2::log::Ledger>(store, ledger_to_continue(store).await?).await,
+                Earlier::Three => {
+                    rewrite::<freshet_format3::log::Ledger>(store, ledger_to_continue(store).await?).await
+                }
             }
-            rewrite::rewrite(store, ledger).await
         };
         let mut imported = unless_failing(&[&found], import).await?;
-        let fence = imported.ledger.next_entry;
+        let fence = read::place_of_fence(store, format, imported.ledger.next_entry).await;
         (imported.ledger.next_entry, imported.ledger.last_nonce) = (fence + 1, None);
         let objects = imported.rewritten_keys.iter().copied().map(Write::Object);
         let writes = objects.chain([Write::Fence, Write::Snapshot, Write::Identity, Write::Marker]).collect();
@@ -107,4 +107,16 @@ impl Upgrade {
         }
         Ok(())
     }
+}
+
+/// Whether a coordinator of the earlier format is seen to run. One that rests writes nothing, so it is called.
+async fn has_leader(store: &Store, format: Earlier) -> bool {
+    let last_entry = async || store.list("log").await.pop();
+    let before = last_entry().await;
+    let answers = async {
+        let Some(leader) = read::leader(store, format).await else { return false };
+        freshet_net::has_node_at(&leader.address, &store.secret(), format as Format).await
+    };
+    let (answered, ()) = tokio::join!(timeout(QUIET_TIME, answers), sleep(QUIET_TIME));
+    answered == Ok(true) || last_entry().await != before
 }

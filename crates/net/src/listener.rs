@@ -116,6 +116,11 @@ pub async fn dial(tls: &Tls, address: &str) -> io::Result<Stream> {
     Ok(stream)
 }
 
+/// Whether a node that has this secret and this format listens at the address. It is sent no message.
+pub async fn has_node_at(address: &str, secret: &[u8; 32], format: freshet_protocol::version::Format) -> bool {
+    dial(&Tls::of_format(secret, format), address).await.is_ok()
+}
+
 /// How many accepted connections may be in their handshake. Anybody can open those, so they get only a quarter of the
 /// files that the process may have open.
 fn handshakes_max() -> usize {

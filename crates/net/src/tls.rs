@@ -42,7 +42,12 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(secret: &[u8; 32]) -> Tls {
-        Tls::derive(secret, FORMAT, revision(FORMAT)).expect("any 32 bytes are an Ed25519 key")
+        Tls::of_format(secret, FORMAT)
+    }
+
+    /// As the nodes of a released format have it.
+    pub fn of_format(secret: &[u8; 32], format: Format) -> Tls {
+        Tls::derive(secret, format, revision(format)).expect("any 32 bytes are an Ed25519 key")
     }
 
     /// The certificates are valid from 1975 to 4096, so a wrong clock does no harm.

@@ -85,6 +85,8 @@ pub struct Imported {
 struct Source<'a> {
     store: &'a Store,
     imported: Option<&'a Imported>,
+    /// A restore is the way to save what is left of a log that has lost its end. A backup must not pass that off as whole.
+    may_be_shortened: bool,
 }
 
 impl Source<'_> {
@@ -155,7 +157,7 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     let log = log_of(config, to);
     let earlier = log.numbers(SNAPSHOTS).await;
     let (present, damaged) = sound_objects(to).await;
-    let source = Source { store: from, imported: None };
+    let source = Source { store: from, imported: None, may_be_shortened: false };
     let (mut lease, copy) =
         (Lease::on(from, config.collect_interval).await, async |key| from.copy_object(key, to).await);
     let outcome = visit_live_objects(config, source, &mut lease, present, copy).await;
@@ -192,7 +194,7 @@ pub async fn restore_found(
     now: Timestamp,
 ) -> Result<Copied, BackupError> {
     cluster_of(found)?;
-    let (source, config) = (Source { store: &found.store, imported }, usual_config());
+    let (source, config) = (Source { store: &found.store, imported, may_be_shortened: true }, usual_config());
     let verify = async |key| source.store_of(key).verify_object(key).await;
     let verified = async { visit_live_objects(&config, source, &mut Lease::none(), BTreeSet::new(), verify).await };
     let (ledger, _) = unless_failing(&[found], verified).await.map_err(|error| match error {
@@ -265,6 +267,7 @@ async fn visit_live_objects(
         let survey = async {
             let mut ledger = match from.imported {
                 Some(imported) => imported.ledger.clone(),
+                None if from.may_be_shortened => log.load_what_is_left().await?.0,
                 None => log.load().await?,
             };
             // A twin B has nothing that twin A lacks, and would double the size of the copy.

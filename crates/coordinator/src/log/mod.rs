@@ -197,6 +197,12 @@ impl Log {
 
     /// The newest snapshot, and the entries after it.
     pub async fn load(&self) -> Result<Ledger, StoreError> {
+        let (ledger, lost) = self.load_what_is_left().await?;
+        lost.map_or(Ok(ledger), |entry| Err(self.missing_entry(entry)))
+    }
+
+    /// As [`Log::load`], but it accepts a log that has lost its end. It then also gives the number of a lost entry.
+    async fn load_what_is_left(&self) -> Result<(Ledger, Option<u64>), StoreError> {
         loop {
             let (snapshots, hint) = join!(self.numbers(SNAPSHOTS), self.store.leader());
             let snapshot = snapshots.last().copied();
@@ -216,17 +222,15 @@ impl Log {
             if !self.is_retired(first).await {
                 // A log is never deleted up to its newest snapshot, so there may have been entries after it too.
                 if ledger.last_nonce.is_some() && end < first {
-                    return Err(self.missing_entry(first - 1));
+                    return Ok((ledger, Some(first - 1)));
                 }
                 // A hole must stop us: filling it would fork the log.
                 for entry in entries {
                     self.apply(&mut ledger, &entry?)?;
                 }
                 // A leader publishes its address only after the first entry of its term.
-                if hint.is_some_and(|hint| hint.term > ledger.term) {
-                    return Err(self.missing_entry(ledger.next_entry));
-                }
-                return Ok(ledger);
+                let lost = hint.is_some_and(|hint| hint.term > ledger.term).then_some(ledger.next_entry);
+                return Ok((ledger, lost));
             }
             if self.numbers(SNAPSHOTS).await.last().copied() == snapshot {
                 return Err(StoreError::Missing(format!("{SNAPSHOTS}/* that covers entry {first}")));

@@ -1,4 +1,4 @@
-//! The stores that were recorded by killing a cluster, and what `freshet upgrade` does to those of format 2.
+//! The stores that were recorded by killing a cluster, and what `freshet upgrade` does to them.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use freshet_format2::identity::{Identity, Place};
-use freshet_format2::log::Entry;
+use freshet_format2::identity::{Identity, LeaderHint, Place};
 use freshet_import::{ImportError, Upgrade};
 use freshet_launch::Layout;
 use freshet_protocol::version::{self, Format};
@@ -31,7 +30,12 @@ struct Killed(TempDir, Format);
 impl Killed {
     /// Its store is a copy of the one that was recorded.
     fn copy(format: Format, name: &str) -> Killed {
-        Killed(unpack(&in_repository(FOLDER).join(format!("killed/format-{format}-{name}.tar.xz"))), format)
+        let it = Killed(unpack(&in_repository(FOLDER).join(format!("killed/format-{format}-{name}.tar.xz"))), format);
+        if it.store().exists() {
+            // The recorded port may be somebody else's here.
+            it.move_leader("127.0.0.1:0");
+        }
+        it
     }
 
     /// Its store passes for the one that was recorded.
@@ -40,6 +44,17 @@ impl Killed {
         let inode = it.store().metadata().unwrap().ino();
         it.move_home(Place::Directory { host: String::new(), path: String::new(), inode, created: None });
         it
+    }
+
+    fn upgraded(format: Format, name: &str) -> Killed {
+        let it = Killed::original(format, name);
+        assert!(succeeds(&mut it.freshet("upgrade --store store")).contains("is now in format"));
+        it
+    }
+
+    fn move_leader(&self, address: &str) {
+        let file = self.newest_in("leader");
+        self.write(&file, &(LeaderHint { address: address.into(), ..self.read(&file) }, 0u64));
     }
 
     fn move_home(&self, home: Place) {
@@ -72,13 +87,18 @@ impl Killed {
         self.files().into_keys().rfind(|name| name.starts_with(folder)).unwrap()
     }
 
-    /// Does what a leader of format 2 does to show that it is alive.
-    fn append_entry(&self) {
+    /// The stored name of the object in this folder whose number is so far behind that of the log's last entry.
+    fn behind_log(&self, folder: &str, distance: u64) -> String {
         let last = self.newest_in("log/");
         let (number, cluster) = last["log/".len()..].split_once('.').unwrap();
-        let entry: Entry = self.read(&last);
-        let next = format!("log/{:016}.{cluster}", number.parse::<u64>().unwrap() + 1);
-        self.write(&next, &Entry { follows: Some(entry.nonce), records: Vec::new(), ..entry });
+        format!("{folder}/{:016}.{cluster}", number.parse::<u64>().unwrap() + distance)
+    }
+
+    /// Does what a leader does to show that it is alive. An entry without records is the same in formats 2 and 3.
+    fn append_entry(&self) {
+        let (term, leader, nonce) = self.read(&self.newest_in("log/"));
+        let entry = freshet_format3::log::Entry { term, leader, nonce, follows: Some(nonce), records: Vec::new() };
+        self.write(&self.behind_log("log", 1), &entry);
     }
 
     fn freshet(&self, arguments: &str) -> Command {
@@ -103,22 +123,22 @@ impl Killed {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn format_3_goes_on_with_every_operator() {
-    Killed::original(3, "harbor").goes_on(2).await;
+    Killed::upgraded(3, "harbor").goes_on(2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn format_3_goes_on_with_its_teams_twins_forks_schemas_and_event_time() {
-    Killed::original(3, "depot").goes_on(3).await;
+    Killed::upgraded(3, "depot").goes_on(3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn format_3_goes_on_with_its_sources_and_sinks() {
-    Killed::original(3, "sources").goes_on(2).await;
+    Killed::upgraded(3, "sources").goes_on(2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn format_3_goes_on_with_its_backfills() {
-    Killed::original(3, "unfinished").goes_on(1).await;
+    Killed::upgraded(3, "unfinished").goes_on(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -186,8 +206,8 @@ async fn a_store_in_a_bucket_is_upgraded() {
 }
 
 /// Interrupts an upgrade after so many writes, and runs it again. Says whether it had committed, and whether it had ended.
-async fn interrupt_after(writes: usize) -> (bool, bool) {
-    let it = Killed::original(2, "unfinished");
+async fn interrupt_after(format: Format, writes: usize) -> (bool, bool) {
+    let it = Killed::original(format, "unfinished");
     let (before, mut upgrade) = (it.files(), it.prepare().await.unwrap().unwrap());
     assert!(it.files() == before);
     let mut has_more = true;
@@ -216,9 +236,18 @@ async fn interrupt_after(writes: usize) -> (bool, bool) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_upgrade_can_be_interrupted_after_every_write() {
+async fn an_upgrade_of_format_2_can_be_interrupted_after_every_write() {
+    interrupt_after_every_write(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_of_format_3_can_be_interrupted_after_every_write() {
+    interrupt_after_every_write(3).await;
+}
+
+async fn interrupt_after_every_write(format: Format) {
     // Each has a thread, since it blocks on files and commands, and the others' requests would time out meanwhile.
-    let start = |writes| spawn_blocking(move || Handle::current().block_on(interrupt_after(writes)));
+    let start = |writes| spawn_blocking(move || Handle::current().block_on(interrupt_after(format, writes)));
     let outcomes = try_join_all((1..=6).map(start)).await.unwrap();
     assert_eq!((outcomes[0], outcomes[5]), ((false, false), (true, true)), "the writes are not all covered");
 }
@@ -275,4 +304,62 @@ fn a_store_that_lacks_something_is_refused_and_left_as_it_is() {
             });
         }
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_to_format_3_that_had_committed_is_finished_by_this_version() {
+    let mut it = Killed::original(2, "unfinished");
+    let identity: Identity = it.read("identity");
+    it.1 = 3;
+    it.write(&it.behind_log("log", 1), &"upgraded");
+    fs::create_dir(it.store().join("snapshots")).unwrap();
+    it.write(&it.behind_log("snapshots", 1), &freshet_format3::log::Ledger::default());
+    it.write("identity", &identity);
+    succeeds(&mut it.freshet("upgrade --store store"));
+    it.goes_on(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_yields_to_a_coordinator_that_rests_but_not_to_another_clusters() {
+    let it = Killed::original(3, "unfinished");
+    let Identity::Cluster { secret, .. } = it.read("identity") else { panic!("it is not a cluster's store") };
+    for (secret, is_refused) in [(secret, true), ([7; 32], false)] {
+        let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        it.move_leader(&socket.local_addr().unwrap().to_string());
+        let rest = async { freshet_net::Tls::of_format(&secret, 3).accept(socket.accept().await.unwrap().0).await };
+        match tokio::join!(it.prepare(), rest).0 {
+            Err(error) => assert!(is_refused && matches!(error, ImportError::Running(_)), "{error}"),
+            Ok(_) => assert!(!is_refused),
+        }
+    }
+}
+
+/// An interrupted backup leaves objects that are younger than the last snapshot.
+#[test]
+fn old_backup_is_refused() {
+    for format in [2, 3] {
+        let it = Killed::copy(format, "harbor-backup");
+        let object = fs::read_dir(it.0.path().join("backup/catalogs")).unwrap().next().unwrap().unwrap();
+        let name = object.file_name().into_string().unwrap();
+        fs::copy(object.path(), object.path().with_file_name(format!("1{}", &name[1..]))).unwrap();
+        succeeds(&mut it.freshet("restore --from backup --store store"));
+    }
+}
+
+/// The lost entries had a new leader's first, so the object `leader` has a later term than the log.
+#[tokio::test(flavor = "multi_thread")]
+async fn shortened_log_cannot_be_restored() {
+    for (format, is_upgraded) in [(2, false), (3, false), (3, true)] {
+        let mut it = if is_upgraded { Killed::upgraded } else { Killed::original }(format, "unfinished");
+        let file = it.newest_in("leader");
+        let mut leader: LeaderHint = it.read(&file);
+        leader.term.0 += 1;
+        it.1 = if is_upgraded { version::FORMAT } else { format };
+        it.write(&file, &(leader, 0u64));
+        let goes_on = if is_upgraded { "backup --store store --to backup" } else { "upgrade --store store" };
+        assert!(fails(&mut it.freshet(goes_on)).contains("is missing"));
+        fs::rename(it.store(), it.0.path().join("shortened")).unwrap();
+        succeeds(&mut it.freshet("restore --from shortened --store store"));
+        it.goes_on(1).await;
+    }
 }

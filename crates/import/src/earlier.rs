@@ -1,0 +1,142 @@
+//! All that an import does differently for each earlier format.
+
+use freshet_plan::Catalog;
+use freshet_protocol::version::{self, Format};
+use freshet_protocol::{Epoch, Extent};
+use freshet_store::{Store, StoreError};
+use serde::de::DeserializeOwned;
+use {freshet_format2 as format2, freshet_format3 as format3};
+
+use crate::tree::Tree;
+use crate::{ImportError, convert, from_format_2};
+
+type Result<T, E = ImportError> = std::result::Result<T, E>;
+
+/// A released format that is older than this build's.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Earlier {
+    Two = 2,
+    Three = 3,
+}
+
+impl Earlier {
+    pub fn of(format: Format) -> Earlier {
+        match format {
+            format2::FORMAT => Earlier::Two,
+            format3::FORMAT => Earlier::Three,
+            _ => unreachable!("a store of format {format} is not opened for an import"),
+        }
+    }
+}
+
+/// A block that a ledger refers to.
+pub struct OldBlock<'a> {
+    pub format: Earlier,
+    pub store: &'a Store,
+    pub extent: Extent,
+    pub bytes: &'a [u8],
+}
+
+impl OldBlock<'_> {
+    fn decode<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, StoreError> {
+        version::decode_in(self.format as Format, bytes)
+            .map_err(|why| StoreError::unreadable(self.store.stored_name(self.extent.object), why))
+    }
+
+    /// As [`OldBlock::catalog`], for the one that is in effect. Only that one is ever refused.
+    pub fn newest_catalog(&self) -> Result<Catalog> {
+        if self.format == Earlier::Two {
+            from_format_2::admit(&self.decode(self.bytes)?)?;
+        }
+        self.catalog()
+    }
+
+    pub fn catalog(&self) -> Result<Catalog> {
+        match self.format {
+            Earlier::Two => from_format_2::catalog(&self.decode(self.bytes)?),
+            Earlier::Three => convert::catalog(&self.joined_sections()?),
+        }
+    }
+
+    /// Format 3 stores the views' queries and the teams' plans apart from the rest of a catalog.
+    fn joined_sections(&self) -> Result<format3::catalog::Catalog> {
+        let format3::catalog::StoredCatalog { mut rest, queries, plans } = self.decode(self.bytes)?;
+        for (id, (sql, plan)) in self.decode::<format3::catalog::Queries>(&queries)? {
+            rest.views.entry(id).and_modify(|view| {
+                view.sql = sql;
+                view.materialized.iter_mut().zip(plan).for_each(|(materialized, plan)| materialized.plan = plan);
+            });
+        }
+        for (team, plan) in plans {
+            rest.plans.by_team.insert(team, self.decode(&plan)?);
+        }
+        Ok(rest)
+    }
+
+    pub fn page(&self) -> Result<freshet_protocol::work::Page> {
+        convert::page(&match self.format {
+            Earlier::Two => from_format_2::page(&self.decode(self.bytes)?)?,
+            Earlier::Three => self.decode(self.bytes)?,
+        })
+    }
+
+    pub fn index(&self) -> Result<freshet_protocol::index::Index> {
+        convert::index(&match self.format {
+            Earlier::Two => from_format_2::index(&self.decode(self.bytes)?)?,
+            Earlier::Three => self.decode(self.bytes)?,
+        })
+    }
+}
+
+/// Where a ledger ends.
+pub struct End {
+    pub next_entry: u64,
+    pub last_nonce: Option<u64>,
+    pub term: u64,
+    pub epoch: Epoch,
+    pub catalog: Option<Extent>,
+}
+
+/// The ledger of an earlier format.
+pub trait OldLedger: Default + DeserializeOwned {
+    const FORMAT: Earlier;
+    type Entry: DeserializeOwned;
+
+    fn end(&self) -> End;
+
+    /// Applies the entry if it follows the last one, and says whether it does.
+    fn extend(&mut self, entry: &Self::Entry) -> bool;
+
+    /// `newest` is the catalog that is in effect.
+    fn into_format_3(self, newest: &Catalog) -> Result<format3::log::Ledger>;
+}
+
+macro_rules! old_ledger {
+    ($frozen:ident, $format:expr, $into_format_3:expr) => {
+        impl OldLedger for $frozen::log::Ledger {
+            const FORMAT: Earlier = $format;
+            type Entry = $frozen::log::Entry;
+
+            fn end(&self) -> End {
+                let (sealed, &Self { next_entry, last_nonce, term, .. }) = (self.sealed(), self);
+                let catalog = Tree::of(&sealed.catalog.extent).into_type().expect("all formats have the same extents");
+                End { next_entry, last_nonce, term: term.0, epoch: Epoch(sealed.epoch.0), catalog }
+            }
+
+            fn extend(&mut self, entry: &Self::Entry) -> bool {
+                let follows = entry.follows == self.last_nonce;
+                if follows {
+                    self.apply(entry);
+                }
+                follows
+            }
+
+            fn into_format_3(self, newest: &Catalog) -> Result<format3::log::Ledger> {
+                $into_format_3(self, newest)
+            }
+        }
+    };
+}
+
+old_ledger!(format2, Earlier::Two, |ledger, newest| from_format_2::ledger(&ledger, newest));
+old_ledger!(format3, Earlier::Three, |ledger, _| Ok(ledger));
