@@ -121,8 +121,9 @@ impl View {
             return Err("its delta is empty".into());
         }
         let deleted: Vec<Row> = delta.delete.iter().map(|key| self.delete(key)).collect::<Result<_, _>>()?;
-        let deleted: std::collections::HashSet<&Row> = deleted.iter().collect();
-        if let Some(row) = delta.put.iter().find(|row| deleted.contains(row) && !self.is_lenient) {
+        // Rows are compared by their text, since `0.0` and `-0.0` are equal as values.
+        let deleted: std::collections::HashSet<String> = deleted.iter().map(json).collect();
+        if let Some(row) = delta.put.iter().find(|row| deleted.contains(&json(row)) && !self.is_lenient) {
             return Err(format!("{} is deleted and put back", json(row)));
         }
         delta.put.iter().try_for_each(|row| self.put(row))
@@ -150,7 +151,9 @@ impl View {
         };
         let key: Vec<_> = key.iter().map(|&column| row.get(column)).collect();
         match self.rows.insert(json(&key), (row.clone(), 1)) {
-            Some((old, _)) if old == *row && !self.is_lenient => Err(format!("{} is put but already held", json(row))),
+            Some((old, _)) if old == *row && json(&old) == json(row) && !self.is_lenient => {
+                Err(format!("{} is put but already held", json(row)))
+            }
             _ => Ok(()),
         }
     }
@@ -178,6 +181,24 @@ mod tests {
         }
         let rows: Vec<_> = replica.views()["a"].rows().collect();
         assert_eq!(json(&rows), r#"[[1,null],[2,"1e400"],[3,"[1.10]"]]"#);
+    }
+
+    #[test]
+    fn a_zero_may_change_its_sign() {
+        for (key, delete) in [("null", r#","delete":[[-0.0]]"#), ("[]", "")] {
+            let view = format!(r#"{{"columns":[{{"name":"x","type":"real"}}],"key":{key},"rows":[[-0.0]]}}"#);
+            let lines = [
+                format!(r#"{{"type":"snapshot","epoch":1,"lag_ms":0,"views":{{"a":{view}}}}}"#),
+                format!(
+                    r#"{{"type":"delta","after":1,"epoch":2,"lag_ms":0,"views":{{"a":{{"put":[[0.0]]{delete}}}}}}}"#
+                ),
+            ];
+            let mut replica = Replica::default();
+            for line in lines {
+                replica.apply(&serde_json::from_str(&line).unwrap()).unwrap();
+            }
+            assert_eq!(json(&Vec::from_iter(replica.views()["a"].rows())), "[[0.0]]");
+        }
     }
 
     /// Without `float_roundtrip`, `serde_json` reads both numbers as -14.4.
