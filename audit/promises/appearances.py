@@ -108,7 +108,7 @@ def stalled_source(run, rng):
                 if message := first_snapshot(cluster, {"views": "newest"}, via=via):
                     lags.append(message["source_lag_ms"])
                     age = max(message["lag_ms"] / 1000, message["source_lag_ms"] / 1000, UNREPORTED_SOURCE_LAG)
-                    due = commits[: bisect.bisect(commits, (asked - age - 0.5,))]
+                    due = commits[: bisect.bisect(commits, (asked - age,))]
                     ((tick,),) = message["views"]["newest"]["rows"]
                     run.check("P98", not due or tick >= due[-1][1], lambda: f"{via} gave {message}, without tick {due[-1][1]} of {asked - due[-1][0]:.1f} s before")  # noqa: B023
                 sleep(0.1)

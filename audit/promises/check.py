@@ -16,7 +16,7 @@ from time import time
 
 HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
-sys.path.append(str(HERE.parent / "cases"))
+sys.path += [str(HERE.parent / "cases"), str(HERE.parents[1] / ".tools/python")]
 
 import appearances  # noqa: F401 (it adds its scenarios)
 import deploys  # noqa: F401 (it adds its scenarios)

@@ -405,8 +405,8 @@ def rolling(run, rng):
         if name[0] != "w":
             cluster.come_back(name)
         run.settle()
-    run.fresh("P37 P77", "through the restarts", start, 5)
-    done = tool("upgrade", "--store", cluster.store, "--gateway", f"{cluster.host}:{cluster.ports['g1']}")
+    run.fresh("P37 P77", "through the restarts", start, 2)
+    done = tool("upgrade", "--store", cluster.store)
     run.check("P77", done.returncode == 0, f"upgrade said {done.stdout} {done.stderr}")
     sleep(3)
 

@@ -337,7 +337,6 @@ def housekeeping(run, rng):
 @scenario(gateways=3)
 def drivers(run, rng):
     """psycopg and asyncpg write and read typed values in five time zones, and SQLAlchemy reads the system catalog beside DDL, while nodes are harmed."""
-    sys.path.append(str(ROOT / ".tools/python"))
     import asyncpg
     import psycopg
     import sqlalchemy
