@@ -1,12 +1,14 @@
-"""Runs the cases of list.txt, each in a process of its own, and counts those that stand."""
+"""Runs the cases of list.txt, each in a process of its own. It fails if a case stands or can't run, unless the known issues name it."""
 
 import argparse
 import os
 import re
 import subprocess
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -14,55 +16,68 @@ CASE_SECONDS_MAX = 600
 VERDICTS = {0: "gone", 1: "standing"}
 
 
-def listed():
-    """The class of each case, in the order of the list."""
-    classes = {}
+@dataclass
+class Case:
+    file: str
+    name: str
+    kind: str
+    mark: str
+    is_open: bool
+
+    def __str__(self) -> str:
+        return f"{self.file}.{self.name}"
+
+    def groups(self) -> set[str]:
+        """The names by which the command line can ask for it."""
+        is_in_ci = self.mark == "ci" or not self.mark and (self.is_open or self.kind in ("stops", "loss", "wrong", "security"))
+        return {str(self), self.file, self.kind, "ci" if is_in_ci else "rest", "open" if self.is_open else "mended"}
+
+
+def known_issues() -> set[str]:
+    """The names in the README's section of known issues, and on the page that continues it."""
+    readme, page = ((HERE.parents[1] / name).read_text() for name in ("README.md", "docs/known-issues.md"))
+    return set(re.findall(r"`(\w+)`", readme.partition("\n## Known issues")[2].partition("\n## ")[0] + page))
+
+
+def listed() -> list[Case]:
+    cases, known, kind = [], known_issues(), ""
     for line in (HERE / "list.txt").read_text().splitlines():
         if line.startswith("["):
-            current = line[1:line.index("]")]
+            kind = line[1:line.index("]")]
         elif line and not line.startswith("#"):
-            classes[line] = current
-    return classes
+            case, _, mark = line.partition(" ")
+            file, name = case.split(".")
+            cases.append(Case(file, name, kind, mark, name in known))
+    return cases
 
 
-def known_issues():
-    """The cases that docs/known-issues.md names."""
-    return set(re.findall(r"`(\w+)`", (HERE.parents[1] / "docs/known-issues.md").read_text()))
-
-
-def play(case, binary):
-    file, name = case.split(".")
-    command = ["timeout", "--kill-after=20", str(CASE_SECONDS_MAX), sys.executable, HERE / f"{file}.py", name, "--bin", binary]
+def play(case: Case, binary: str) -> str:
+    command = ["timeout", "--kill-after=20", str(CASE_SECONDS_MAX), sys.executable, str(HERE / f"{case.file}.py"), case.name, "--bin", binary]
+    began = time.monotonic()
     done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
-    verdicts = [line for line in done.stdout.splitlines() if line.startswith(f"{name} ")]
-    print(f"{file}.{verdicts[-1][:400]}" if verdicts else f"{case} COULD NOT RUN: {done.stderr[-400:]!r}", flush=True)
-    return VERDICTS.get(done.returncode, "could not run") if verdicts else "could not run"
+    lines = [line for line in done.stdout.splitlines() if line.startswith(f"{case.name} ")]
+    line = f"{case.file}.{lines[-1][:400]}" if lines else f"{case} COULD NOT RUN: {done.stderr[-400:]!r}"
+    print(f"{time.monotonic() - began:4.0f} s  {line}{' (a known issue)' * case.is_open}\n", end="", flush=True)
+    return VERDICTS.get(done.returncode, "could not run") if lines else "could not run"
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("wanted", nargs="*", metavar="CLASS | FILE | FILE.CASE", help="default: all")
+    parser.add_argument("wanted", nargs="*", metavar="ci | rest | open | mended | CLASS | FILE | FILE.CASE", help="default: all")
     parser.add_argument("--bin", required=True, help="the freshet binary")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="cases at once")
-    parser.add_argument("--known-issues", action="store_true", help="run the cases of the known issues, which are expected to stand")
-    options, classes = parser.parse_args(), listed()
-    names = lambda case: {case, case.split(".")[0], classes[case]}
-    if unknown := set(options.wanted) - {name for case in classes for name in names(case)}:
+    options, cases = parser.parse_args(), listed()
+    if unknown := set(options.wanted) - {group for case in cases for group in case.groups()}:
         parser.error(f"not in list.txt: {', '.join(sorted(unknown))}")
-    cases = [case for case in classes if not options.wanted or names(case) & set(options.wanted)]
-    if options.known_issues:
-        known = known_issues()
-        cases = [case for case in cases if case.split(".")[1] in known]
+    cases = [case for case in cases if not options.wanted or case.groups() & set(options.wanted)]
     with ThreadPoolExecutor(options.jobs) as pool:
-        verdicts = list(pool.map(lambda case: play(case, os.path.abspath(options.bin)), cases))
-    for name in dict.fromkeys(map(classes.get, cases)):
-        print(f"{name}: {dict(Counter(verdict for case, verdict in zip(cases, verdicts) if classes[case] == name))}")
-    counts = Counter(verdicts)
-    print(f"of {len(cases)} cases, {counts['standing']} stand and {counts['could not run']} could not run")
-    if options.known_issues:
-        # Many cases depend on a race or on the machine's speed, so no single verdict fails the run. A broken rig does.
-        return int(counts["could not run"] > max(1, len(cases) // 2))
-    return int(counts["gone"] < len(cases))
+        verdicts = list(pool.map(lambda case: (case, play(case, os.path.abspath(options.bin))), cases))
+    print(f"known issues, which are expected to fail: {dict(Counter(verdict for case, verdict in verdicts if case.is_open))}")
+    failed = [(case, verdict) for case, verdict in verdicts if not case.is_open and verdict != "gone"]
+    for case, verdict in failed:
+        print(f"error: {case}: {verdict}")
+    print(f"mended: {sum(not case.is_open for case in cases) - len(failed)} passed, {len(failed)} failed")
+    return int(bool(failed))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,100 @@
+"""Statements beside a view that spins in a fork. lifecycle.md describes each case."""
+
+import time
+
+from rig import CONTROL, Cluster, bug, main, spawn, until
+
+SPIN = "length(translate(repeat('a', n), repeat('b', n), ''))"  # It takes n² steps.
+N = 1 if CONTROL else 1_000_000
+FLAGS = {"worker": ["--view-cpu-limit", "1s"]}
+
+
+def add_pool(c):
+    c.add("worker", "a1", "--pool", "adhoc")
+    assert until(lambda: len(c.status().get("pools", [])) == 2, 30), "the second pool did not appear"
+
+
+def poison(c):
+    """Has the view `costly` spin in a fork, unless this is the control."""
+    c.run(f"INSERT INTO t VALUES (1, {N})")
+    assert CONTROL or until(lambda: "costly" in c.forked(), 30), "the view was not forked off"
+    time.sleep(2)
+
+
+def make_spinner(c):
+    c.run(f"CREATE TABLE t (id int PRIMARY KEY, n int); CREATE MATERIALIZED VIEW costly AS SELECT id, max({SPIN}) AS x FROM t GROUP BY id")
+    poison(c)
+
+
+@bug
+def replacement_under_spinner_gets_no_answer():
+    """CREATE OR REPLACE of a view that a spinner reads does not get its error once the fork is a minute behind."""
+    with Cluster(workers=1, flags=FLAGS) as c:
+        c.run("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE MATERIALIZED VIEW cheap AS SELECT * FROM t;"
+              f"CREATE MATERIALIZED VIEW costly AS SELECT id, max({SPIN}) AS x FROM cheap GROUP BY id")
+        poison(c)
+        status, reply = c.sql("CREATE OR REPLACE MATERIALIZED VIEW cheap AS SELECT * FROM t WHERE id > 0", timeout=95)
+        lags = {", ".join(fork["views"]): fork["lag_ms"] // 1000 for fork in c.status()["forks"]}
+        return status == 0, f"status within 95 s (0 is none): {status} {reply.get('error', {}).get('code', '')}; seconds behind: {lags}"
+
+
+@bug
+def index_or_move_of_spinner_gets_no_answer():
+    """CREATE INDEX on a view that is stuck in a fork, or a move of it, gets no answer until max_lag, where a replacement gets an error after a minute."""
+    with Cluster(workers=1, flags=FLAGS) as c:
+        add_pool(c)
+        make_spinner(c)
+        answers, threads = {}, []
+        for name, text in {"index": "CREATE INDEX i ON costly (x)", "move": "ALTER MATERIALIZED VIEW costly SET (pool = 'adhoc')"}.items():
+            threads.append(spawn(lambda name=name, text=text: answers.update({name: c.sql(text, timeout=95)[0]})))
+            time.sleep(1)
+        for thread in threads:
+            thread.join()
+        lags = [fork["lag_ms"] // 1000 for fork in c.status()["forks"]]
+        return 0 in answers.values(), f"statuses within 95 s (0 is none): {answers}; the forks are {lags} s behind"
+
+
+@bug
+def retention_waits_for_forked_backfill():
+    """A table's retention can't be changed, and the statement gets no answer, while a view's backfill from it spins in a fork."""
+    with Cluster(workers=1, flags=FLAGS) as c:
+        c.run("CREATE TABLE t (id int, n int) WITH (retention = '1 hour')")
+        c.run(f"INSERT INTO t VALUES (1, {N})")
+        for key in range(20):  # Enough for a backfill of several epochs.
+            assert c.send("t", [{"id": key, "n": 1}] * 5000)[0] == 200
+        created = []
+        create = f"CREATE MATERIALIZED VIEW costly AS SELECT id, max({SPIN}) AS x FROM t GROUP BY id"
+        spawn(lambda: created.append(c.sql(create, timeout=100)[0])).join(5)
+        assert CONTROL or until(lambda: "costly" in c.forked(), 30), "the view was not forked off"
+        status, _ = c.sql("ALTER TABLE t SET (retention = '7 days')", timeout=95)
+        return status == 0, f"status within 95 s (0 is none): {status}; the CREATE got {created}; the status has the build {c.status().get('build')}"
+
+
+@bug
+def new_reader_of_forked_view_waits_and_fails():
+    """A plain CREATE of a view that reads a forked one waits for the fork, and then fails although the view exists."""
+    with Cluster(workers=1, flags=FLAGS) as c:
+        make_spinner(c)
+        began = time.time()
+        status, reply = c.sql("CREATE MATERIALIZED VIEW reader AS SELECT id FROM costly WHERE x > 0", timeout=80)
+        took, exists = time.time() - began, any(view["name"] == "reader" for view in c.ask("GET", "/v1/catalog")[1]["views"])
+        return took > 20 or exists != (status == 200), f"{status} {reply.get('error', {}).get('code', '')} after {took:.0f} s; the view exists: {exists}"
+
+
+@bug
+def repeated_create_of_forked_view_fails():
+    """CREATE MATERIALIZED VIEW IF NOT EXISTS returns at once when its backfill is forked off, but a repeat waits for a minute and fails."""
+    with Cluster(workers=1, flags=FLAGS) as c:
+        c.run("CREATE TABLE t (id int PRIMARY KEY, n int)")
+        c.run(f"INSERT INTO t VALUES (1, {N})")
+        c.run(text := f"CREATE MATERIALIZED VIEW IF NOT EXISTS costly AS SELECT id, max({SPIN}) AS x FROM t GROUP BY id")
+        assert CONTROL or until(lambda: "costly" in c.forked(), 30), "the view was not forked off"
+        time.sleep(2)
+        began = time.time()
+        status, reply = c.sql(text, timeout=80)
+        took = time.time() - began
+        return status != 200 or took > 20, f"the repeat got {status} {reply.get('error', {}).get('code', '')} after {took:.0f} s"
+
+
+if __name__ == "__main__":
+    main()
