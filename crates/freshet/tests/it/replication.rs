@@ -1,8 +1,9 @@
 //! Tables that follow a real PostgreSQL by logical replication.
 
-mod lag;
+pub mod lag;
 mod mirror;
 mod publication;
+mod stalls;
 
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;

@@ -9,10 +9,11 @@ use freshet_protocol::TableId;
 use tokio::time::timeout;
 
 use super::connection::{Connection, sqlstate};
-use super::inspect::{Refusal, inspect};
+use super::copy::lock_statement;
+use super::inspect::{Refusal, Upstream, inspect};
 use super::sealed::{SERVER, server_mark};
 use super::slot::Slot;
-use super::{Database, given, labels_of};
+use super::{Database, Followed, given, labels_of, server};
 use crate::{Context, Source, UNREACHABLE, refusal};
 
 /// A server that takes longer counts as unreachable. The statement then succeeds, and the table waits for it.
@@ -23,9 +24,6 @@ const REFUSALS: [&str; 4] = ["28000", "28P01", "3D000", "42501"];
 
 /// How many timelines a server may be ahead of the one that was last read.
 const PROMOTIONS_MAX: usize = 1000;
-
-const ANY_STANDBY: &str = "PostgreSQL's synchronous_standby_names has a *, so it may take Freshet for its synchronous standby. \
-    Its commits would then wait for Freshet, and not for a standby. List the standbys by their names";
 
 /// The SQLSTATE of a connection's error, if the server has refused the user or lacks the database.
 pub(super) fn refused_by(why: &str) -> Option<&'static str> {
@@ -58,7 +56,7 @@ pub(crate) async fn admit(context: &Context, before: &Catalog, after: &Catalog, 
 }
 
 /// Whether the tables' sealed position means something in this database: it is the one that they have followed, or a
-/// standby of that which has been promoted. Tables without a position are copied anyway, so any database will do.
+/// standby of that which has been promoted. Any database will do for tables that have never read one.
 async fn is_same_database(
     context: &Context,
     connection: &mut Connection,
@@ -75,6 +73,24 @@ async fn is_same_database(
     Ok(sealed == 0 || is_same_server && of_slot.as_deref().unwrap_or(old_name) == new_name)
 }
 
+/// Tries what a copy does first. A lock of another session passes, so it does not count.
+async fn lacking_right(
+    connection: &mut Connection,
+    followed: &Followed,
+    upstream: &Upstream,
+) -> Result<Option<Refusal>, String> {
+    const NO_RIGHT: &str = "42501";
+    connection.run("BEGIN READ ONLY").await?;
+    let locked = connection.run(&lock_statement(followed, upstream)).await;
+    connection.run("ROLLBACK").await?;
+    if let Some(why) = locked.err().filter(|why| sqlstate(why) == Some(NO_RIGHT)) {
+        return Ok(Some(Refusal::new(NO_RIGHT, format!("{why}. A copy needs SELECT on the whole table"))));
+    }
+    let is_hidden =
+        connection.rows::<1>(&format!("SELECT row_security_active({}::oid)", upstream.oid)).await? == [["t"]];
+    Ok(is_hidden.then(|| Refusal::new(NO_RIGHT, given::ROW_SECURITY)))
+}
+
 /// The outer error is the connection's.
 async fn ask(
     context: &Context,
@@ -84,17 +100,21 @@ async fn ask(
     let (mut connection, slot) =
         (Connection::open(context, &database.address).await?, Slot::of(context, &database.address));
     let query = format!(
-        "SELECT current_setting('wal_level'), has_database_privilege(current_database(), 'CREATE')
-             OR EXISTS (SELECT FROM pg_publication WHERE pubname = '{}'), current_setting('synchronous_standby_names')",
+        "SELECT has_database_privilege(current_database(), 'CREATE')
+                OR EXISTS (SELECT FROM pg_publication WHERE pubname = '{0}'),
+             current_setting('max_replication_slots')::int - count(*) >= 2
+         FROM pg_replication_slots WHERE slot_name <> '{0}' AND NOT temporary",
         slot.name
     );
-    let [wal_level, may_publish, standbys] = connection.rows(&query).await?.pop().ok_or("it has no settings")?;
+    let [may_publish, has_slots] = connection.rows(&query).await?.pop().ok_or("it has no settings")?;
     let of_database = if let Some(old) = moved_from
         && !is_same_database(context, &mut connection, &slot, [&old.name, &database.address.name]).await?
     {
         Some(Refusal::new("55000", "the new address leads to another database than the one that it has followed"))
-    } else if wal_level != "logical" {
-        Some(Refusal::new("55000", format!("its wal_level is {wal_level}, and must be logical")))
+    } else if let Some(why) = server::obstacle(&mut connection).await? {
+        Some(why.into())
+    } else if has_slots != "t" && moved_from.is_none() {
+        Some(Refusal::new("53400", "Freshet needs two replication slots there; raise max_replication_slots"))
     } else if let Some(name) = &database.publication {
         (!given::exists(&mut connection, name).await?).then(|| given::missing(name))
     } else {
@@ -105,14 +125,17 @@ async fn ask(
             )
         })
     };
-    let mut notices = Vec::from_iter(standbys.contains('*').then(|| ANY_STANDBY.to_owned()));
+    let mut notices = Vec::new();
     if moved_from.is_some() && slot.state(&mut connection).await.is_ok_and(|state| state.is_none()) {
         let has_read = context.gateway.position(&slot.producer).await.is_ok_and(|batches| batches > 0);
         notices.extend(has_read.then(|| slot.lost("this server does not have it")));
     }
     for (id, upstream) in inspect(&mut connection, database, &slot).await? {
         let followed = &database.tables[&id];
-        let upstream = of_database.clone().map_or(upstream, Err);
+        let upstream = match of_database.clone().map_or(upstream, Err) {
+            Ok(upstream) => lacking_right(&mut connection, followed, &upstream).await?.map_or(Ok(upstream), Err),
+            refused => refused,
+        };
         match upstream.and_then(|it| it.misfit.clone().map_or(Ok(it), |why| Err(Refusal::new("42804", why)))) {
             Err(Refusal { sqlstate, why }) => return Ok(Err(refusal(sqlstate, followed.problem(&why)))),
             Ok(upstream) => notices.extend(followed.table.live_columns().filter_map(|(index, column)| {

@@ -59,10 +59,8 @@ impl Snapshot {
     /// and that it has not lost a partition.
     async fn lock(&mut self, followed: &Followed, upstream: &Upstream) -> Result<(), Stop> {
         let Upstream { oid, .. } = upstream;
-        // Waiting with other tables locked could end a migration in a deadlock. The next snapshot waits for that instead.
-        let lock = format!("LOCK {} IN ACCESS SHARE MODE NOWAIT", relation(followed, upstream));
-        match self.connection.run(&lock).await {
-            Err(why) if sqlstate(&why) == Some(LOCK_NOT_AVAILABLE) => return Err(Stop::Restart),
+        match self.connection.run(&lock_statement(followed, upstream)).await {
+            Err(why) if sqlstate(&why) == Some(LOCK_NOT_AVAILABLE) => return Err(Stop::CopyDisturbed(followed.id)),
             locked => locked.map_err(|why| failed(followed, why))?,
         }
         let rewritten = format!(
@@ -71,7 +69,11 @@ impl Snapshot {
              UNION (SELECT unnest({}) EXCEPT SELECT {oid} EXCEPT SELECT relid::oid FROM pg_partition_tree({oid}))",
             leaves(upstream)
         );
-        if self.connection.rows::<1>(&rewritten).await?.is_empty() { Ok(()) } else { Err(Stop::Restart) }
+        if self.connection.rows::<1>(&rewritten).await?.is_empty() {
+            Ok(())
+        } else {
+            Err(Stop::CopyDisturbed(followed.id))
+        }
     }
 
     async fn read(
@@ -118,6 +120,11 @@ impl Snapshot {
             staging = Some(next);
         }
     }
+}
+
+/// Waiting with other tables locked could end a migration in a deadlock. The next snapshot waits for that instead.
+pub(super) fn lock_statement(followed: &Followed, upstream: &Upstream) -> String {
+    format!("LOCK {} IN ACCESS SHARE MODE NOWAIT", relation(followed, upstream))
 }
 
 fn failed(followed: &Followed, mut why: String) -> Stop {

@@ -19,7 +19,7 @@ use super::sealed::{Sealed, server_mark};
 use super::session::{Copying, Session};
 use super::slot::Slot;
 use super::stream::Stream;
-use super::{Database, Followed, RETRY_INTERVAL, Stop};
+use super::{Database, Followed, RETRY_INTERVAL, Stop, server};
 use crate::{Context, Source};
 
 /// A copy is costly, so one that has failed is tried again only after this long, or after as long as it took.
@@ -33,6 +33,8 @@ const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(900);
 /// If a wait for transactions in PostgreSQL lasts longer than this, it is reported as a problem.
 const WAIT_QUIET: Duration = Duration::from_secs(5);
+/// Attempts that get nowhere for this long are a problem, and may no longer keep all of PostgreSQL's log.
+const STALL_MAX: Duration = Duration::from_secs(5);
 
 pub(super) struct Follower {
     context: Context,
@@ -50,6 +52,10 @@ pub(super) struct Follower {
     problem: Option<String>,
     /// When the last attempt began to copy, and the number of the last batch then.
     copy_began: (Instant, u64),
+    /// Since when attempts have ended without sealing a batch or reaching the log's end, although the server is up.
+    stalled_since: Option<Instant>,
+    /// When each table's copy was first [disturbed](Stop::CopyDisturbed), until one succeeds.
+    disturbed_since: BTreeMap<TableId, Instant>,
 }
 
 /// A copy that has failed.
@@ -73,6 +79,8 @@ impl Follower {
             failures,
             problem: None,
             copy_began: (Instant::now(), 0),
+            stalled_since: None,
+            disturbed_since: BTreeMap::new(),
         }
     }
 
@@ -80,18 +88,23 @@ impl Follower {
         loop {
             self.wait_while_stopped().await;
             let Err(stop) = self.attempt().await;
+            let is_stalled = !matches!(stop, Stop::ClusterTrouble) && self.note_stall().await;
             match stop {
-                Stop::Restart => sleep(RESTART_PAUSE).await,
+                Stop::Restart if is_stalled => {
+                    self.pause_for("their definitions or their publication keep changing there".to_owned()).await;
+                }
+                Stop::Restart | Stop::ClusterTrouble => sleep(RESTART_PAUSE).await,
+                Stop::CopyDisturbed(table) => {
+                    if self.disturbed_since.entry(table).or_insert_with(Instant::now).elapsed() > STALL_MAX {
+                        self.fail_copy(table, "it is locked or rewritten whenever its copy begins".to_owned());
+                    }
+                    sleep(RESTART_PAUSE).await;
+                }
                 Stop::Unusable(table, why) => {
                     tracing::info!(table = self.database.tables[&table].table.name, why, "copying the table again");
                     self.make_stale(table);
                 }
-                Stop::CopyFailed(table, why) => {
-                    let (began, sequence) = self.copy_began;
-                    let retry_at = Instant::now() + began.elapsed().max(COPY_RETRY_INTERVAL);
-                    self.failures.insert(table, Failure { why, retry_at, sequence });
-                    self.report(&Inspection::new(), None);
-                }
+                Stop::CopyFailed(table, why) => self.fail_copy(table, why),
                 Stop::Entangled(table) => self.entangled = Some(table),
                 // The pause lets the status catch up with the refusal.
                 Stop::TableStopped => sleep(RETRY_INTERVAL).await,
@@ -107,6 +120,29 @@ impl Follower {
                 },
             }
         }
+    }
+
+    /// Notes that an attempt has ended. Returns whether they have got nowhere for long, and then limits the log.
+    async fn note_stall(&mut self) -> bool {
+        let Some(since) = self.stalled_since else {
+            self.stalled_since = Some(Instant::now());
+            return false;
+        };
+        // Once a server is back, its tables get the time to read what they have missed.
+        if Connection::open_for_sql(&self.context, &self.database.address).await.is_err() {
+            self.stalled_since = None;
+        } else if since.elapsed() > STALL_MAX {
+            self.limit_log().await;
+            return true;
+        }
+        false
+    }
+
+    fn fail_copy(&mut self, table: TableId, why: String) {
+        let (began, sequence) = self.copy_began;
+        let retry_at = Instant::now() + began.elapsed().max(COPY_RETRY_INTERVAL);
+        self.failures.insert(table, Failure { why, retry_at, sequence });
+        self.report(&Inspection::new(), None);
     }
 
     async fn pause_for(&mut self, problem: String) {
@@ -170,6 +206,7 @@ impl Follower {
 
     async fn attempt(&mut self) -> Result<Infallible, Stop> {
         let mut control = Connection::open(&self.context, &self.database.address).await?;
+        check_server(&mut control).await?;
         let mut stream = self.acquire(&mut control).await?;
         let (mut session, inspection) = stream.meanwhile(self.prepare(&mut control)).await??;
         // Tables that were left out of this session get their next chance when it ends.
@@ -185,6 +222,7 @@ impl Follower {
             let moment = Instant::now();
             if !session.is_blocked() && (is_due || moment >= next_probe) {
                 if moment >= next_probe {
+                    stream.meanwhile(check_server(&mut control)).await??;
                     session.aim_at(stream.meanwhile(self.slot.end(&mut control)).await??, moment);
                     next_probe = moment + PROBE_INTERVAL;
                 }
@@ -200,13 +238,16 @@ impl Follower {
             }
             if is_due {
                 let copied = stream.meanwhile(session.seal()).await??;
-                self.held = session.held();
+                (self.held, self.stalled_since) = (session.held(), None);
+                self.disturbed_since.retain(|table, _| !copied.contains(table));
                 self.stale.retain(|table| !copied.contains(table));
                 self.failures.retain(|table, _| !session.has(*table) || session.copying.is_some());
                 self.report(&inspection, None);
                 next_probe = if copied.is_empty() { next_probe } else { moment };
             }
-            session.tell_progress();
+            if session.tell_progress() {
+                self.stalled_since = None;
+            }
         }
         Err(Stop::Restart)
     }
@@ -258,7 +299,7 @@ impl Follower {
                         }
                         if Instant::now() > next_inspection {
                             // Another gateway gets on with the slot.
-                            self.problem = None;
+                            (self.problem, self.stalled_since) = (None, None);
                             break;
                         }
                     }
@@ -438,6 +479,10 @@ impl Follower {
         self.report(inspection, Some("a copy waits for the transactions that are writing there to end"));
         snapshot.await
     }
+}
+
+async fn check_server(control: &mut Connection) -> Result<(), Stop> {
+    server::obstacle(control).await?.map_or(Ok(()), |why| Err(Stop::Problem(why)))
 }
 
 /// A hash of the server's system identifier and timeline, which is never 0, and the end of its log.

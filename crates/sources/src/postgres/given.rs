@@ -8,6 +8,8 @@ use serde::Deserialize;
 use super::connection::{Connection, literal};
 use super::inspect::Refusal;
 
+pub(super) const ROW_SECURITY: &str = "its row security applies to the user, who needs BYPASSRLS";
+
 pub(super) async fn exists(connection: &mut Connection, name: &str) -> Result<bool, String> {
     let query = format!("SELECT FROM pg_publication WHERE pubname = {}", literal(name));
     Ok(!connection.rows::<0>(&query).await?.is_empty())
@@ -78,7 +80,7 @@ impl Sight {
                 "55000",
                 "the publication has a row filter for it, and only whole tables can be followed",
             ),
-            (is_root && self.has_row_security, "42501", "its row security applies to the user, who needs BYPASSRLS"),
+            (is_root && self.has_row_security, "42501", ROW_SECURITY),
         ];
         faults
             .into_iter()

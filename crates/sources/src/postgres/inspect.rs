@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use freshet_gateway::sources::COLUMNS_MASK;
 use freshet_plan::Column;
 use freshet_protocol::TableId;
 use serde::Deserialize;
@@ -40,6 +39,8 @@ pub(super) struct Upstream {
     pub fingerprint: u64,
 }
 
+/// The low bits of a fingerprint count the columns that the table has here.
+const COLUMNS_MASK: u64 = 0xffff;
 /// Stands for the fingerprint of a table that has rows, but must be copied again. No table has it, as it has no columns.
 pub(super) const OUTDATED: u64 = COLUMNS_MASK + 1;
 
@@ -113,7 +114,7 @@ pub(super) struct Attribute {
 /// Whether an inspection would see what these transactions did. The stream has a transaction a moment before other
 /// sessions do, or much longer if it waits for a synchronous standby.
 ///
-/// If PostgreSQL may take Freshet for such a standby, the answer is always yes, or each would wait for the other.
+/// If Freshet is named as such a standby, the answer is always yes, or each would wait for the other.
 pub(super) async fn can_see(connection: &mut Connection, transactions: &[u32]) -> Result<bool, String> {
     let query = "SELECT pg_current_snapshot(), CASE WHEN current_setting('synchronous_standby_names') <> '' THEN
         EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'freshet' AND sync_state <> 'async') END";
@@ -128,7 +129,7 @@ pub(super) async fn can_see(connection: &mut Connection, transactions: &[u32]) -
 }
 
 /// A subquery for what decides how values of the type `t` are printed: the labels and attributes of every type that it
-/// is made of.
+/// is made of. Their `xmin` shows a change that has been undone.
 const TYPE_DEFINITION: &str = "
     WITH RECURSIVE part (oid, typrelid) AS (
         SELECT t.oid, t.typrelid
@@ -138,9 +139,9 @@ const TYPE_DEFINITION: &str = "
           AND d.objid = coalesce(nullif(part.typrelid, 0), part.oid)
           AND d.refclassid = 'pg_type'::regclass AND used.oid = d.refobjid)
     SELECT array_agg(concat(
-        ARRAY(SELECT enumlabel FROM pg_enum e WHERE enumtypid = part.oid ORDER BY e.oid),
-        ARRAY(SELECT attnum FROM pg_attribute
-              WHERE attrelid = part.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum)) ORDER BY part.oid)
+        ARRAY(SELECT (enumlabel, e.xmin)::text FROM pg_enum e WHERE enumtypid = part.oid ORDER BY e.oid),
+        ARRAY(SELECT (attnum, field.xmin)::text FROM pg_attribute field
+              WHERE attrelid = part.typrelid AND attnum > 0 ORDER BY attnum)) ORDER BY part.oid)
     FROM part";
 
 /// A subquery for the [`SourceType`] of the column `a`, whose type is `t`.
@@ -188,14 +189,16 @@ pub(super) async fn trees(
     let publication = literal(given.unwrap_or(&slot.name));
     let sight = given.map_or_else(|| "NULL".to_owned(), |_| Sight::sql(connection.version));
     // Some changes leave no trace but a new `xmin` in a row of the catalog: `ALTER COLUMN .. TYPE .. USING` may rewrite
-    // every value and keep the type, and a partition may be detached and attached again.
+    // every value and keep the type, and a partition may be detached and attached again. Queries already leave out a
+    // partition whose detach is pending, which version 13 does not know.
     let query = format!(
         "WITH RECURSIVE tree (number, oid, attachment) AS (
              SELECT number, to_regclass(name)::oid, NULL::text
              FROM unnest(ARRAY[{names}]::text[]) WITH ORDINALITY AS names (name, number)
              UNION ALL
              SELECT number, i.inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON i.inhparent = tree.oid
-             WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p')
+             WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p'
+               AND to_json(i) ->> 'inhdetachpending' IS DISTINCT FROM 'true')
          SELECT json_build_object(
              'number', number, 'oid', c.oid::int8, 'name', c.relname, 'is_partitioned', c.relkind = 'p',
              'is_logged', c.relpersistence = 'p' AND c.relkind IN ('r', 'p'),

@@ -24,6 +24,7 @@ mod guard;
 mod inspect;
 mod publication;
 mod sealed;
+mod server;
 mod session;
 mod slot;
 mod staged;
@@ -98,6 +99,10 @@ impl Followed {
 enum Stop {
     /// Nothing is wrong, but what was read is out of date. Start again from the sealed position.
     Restart,
+    /// Freshet's own cluster has refused a batch, or has not answered.
+    ClusterTrouble,
+    /// This table was locked or rewritten in PostgreSQL just as its copy began.
+    CopyDisturbed(TableId),
     /// The stream has a change of this table that can't be applied, so the table must be copied again.
     Unusable(TableId, String),
     /// This table can't be copied as it is.
@@ -126,7 +131,7 @@ impl From<freshet_gateway::Error> for Stop {
             return Stop::TableStopped;
         }
         tracing::info!(%error, "following PostgreSQL again from the sealed position");
-        Stop::Restart
+        Stop::ClusterTrouble
     }
 }
 

@@ -44,7 +44,7 @@ pub(super) struct Commit {
 pub(super) struct Sealed {
     /// The number of the last batch.
     pub sequence: u64,
-    /// A hash of the server's system identifier and timeline, or 0 if there is no position.
+    /// A hash of the server's system identifier and timeline, or 0 if none has been read. It outlasts the position.
     pub server: u64,
     /// The tables that are copied and not held have all transactions that committed before this position, and no others.
     pub position: u64,
@@ -115,8 +115,7 @@ impl Sealed {
     /// Seals that there is no position, and that every table which has rows must be copied again.
     pub async fn forget(&mut self, context: &Context, slot: &Slot, why: &str) -> Result<(), Stop> {
         let copies = self.copies.iter().map(|(id, mark)| (*id, if *mark == 0 { 0 } else { OUTDATED })).collect();
-        let next =
-            Sealed { sequence: self.sequence + 1, server: 0, position: 0, last_commit: Commit::default(), copies };
+        let next = Sealed { sequence: self.sequence + 1, position: 0, last_commit: Commit::default(), copies, ..*self };
         self.seal(context, slot, next).await?;
         tracing::warn!(slot = slot.name, "{why}, so all tables are copied again");
         Ok(())

@@ -148,13 +148,14 @@ impl Session {
         self.ends.push_back((end, moment));
     }
 
-    /// Tells the gateways if the sealed batches have reached one of those ends.
-    pub fn tell_progress(&mut self) {
+    /// Tells the gateways if the sealed batches have reached one of those ends. Returns whether they have.
+    pub fn tell_progress(&mut self) -> bool {
         let reached = if self.changes.is_empty() { self.position } else { self.sealed.position };
         let count = self.ends.iter().take_while(|(end, _)| self.replay.is_none() && *end <= reached).count();
-        let Some((_, moment)) = self.ends.drain(..count).next_back() else { return };
+        let Some((_, moment)) = self.ends.drain(..count).next_back() else { return false };
         let is_current = |id: &TableId| !self.is_copying(*id) && !self.sealed.is_held(*id);
         self.context.caught_up(self.tables.iter().map(|(followed, _)| followed.id).filter(is_current), moment);
+        true
     }
 
     /// Whether the next batch is to include the copy.

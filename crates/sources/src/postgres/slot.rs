@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_gateway::sources::{PRODUCER_PREFIX, copy_mark};
+use freshet_gateway::sources::PRODUCER_PREFIX;
 use freshet_plan::PostgresDatabase;
 use freshet_protocol::TableId;
 
@@ -44,9 +44,10 @@ impl Slot {
         format!("{}:{fact}", self.producer).into()
     }
 
-    /// See [`copy_mark`].
+    /// The producer whose position is the fingerprint of a table as it was last copied, or 0 if it never was. Its name has
+    /// no cluster's id, since a cluster that was restored from a backup must know which tables have rows.
     pub fn copy_mark(&self, table: TableId) -> Arc<str> {
-        copy_mark(self.number, table)
+        format!("{PRODUCER_PREFIX}postgres:{}:{}", self.number, table.0).into()
     }
 
     /// The `application_name` of the connections that copy tables.

@@ -14,7 +14,7 @@ pub(super) async fn source_lag(client: &Client, interest: &str) -> Option<u64> {
     serde_json::from_value::<freshet_client::Message>(reply["messages"][0].clone()).ok()?.source_lag_ms()
 }
 
-pub(super) async fn until_lag(client: &Client, interest: &str, will_do: impl Fn(u64) -> bool) -> u64 {
+pub async fn until_lag(client: &Client, interest: &str, will_do: impl Fn(u64) -> bool) -> u64 {
     let wait = async {
         loop {
             match source_lag(client, interest).await {

@@ -185,13 +185,23 @@ async fn what_another_cluster_has_left_breaks_no_update_and_is_named() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_server_that_takes_anybody_for_its_standby_gets_a_notice() {
+async fn a_server_that_takes_anybody_for_its_standby_is_not_followed() {
     let postgres = Postgres::start();
     postgres.sql(&format!("CREATE TABLE t ({ID_AND_V})"));
-    postgres.sql("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'");
     postgres.sql("ALTER SYSTEM SET synchronous_commit = local");
-    postgres.sql("SELECT pg_reload_conf()");
+    let name_standbys = |names: &str| {
+        postgres.sql(&format!("ALTER SYSTEM SET synchronous_standby_names = '{names}'"));
+        postgres.sql("SELECT pg_reload_conf()");
+    };
     let (_directory, cluster) = cluster(|layout| layout).await;
-    let reply = cluster.client().sql_json(&postgres.follow("t", ID_AND_V), None).await.unwrap();
-    assert!(reply.get().contains("synchronous_standby_names"), "{reply}");
+    cluster.client().sql(&postgres.follow("t", ID_AND_V)).await.unwrap();
+    name_standbys("ANY 1 (*)");
+    until_problem(&cluster, &["synchronous_standby_names"]).await;
+    let standbys = "SELECT count(*) FROM pg_stat_replication WHERE sync_state <> 'async'";
+    eventually("Freshet is no standby", || (postgres.sql(standbys) == "0").then_some(()));
+    postgres.sql(&format!("INSERT INTO t VALUES (1); CREATE TABLE u ({ID_AND_V})"));
+    let refusal = cluster.client().sql(&postgres.follow("u", ID_AND_V)).await.unwrap_err();
+    assert!(refusal.to_string().contains("synchronous_standby_names"), "{refusal}");
+    name_standbys("");
+    postgres.until_equal(&cluster, "t", "id").await;
 }
