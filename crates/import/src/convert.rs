@@ -20,7 +20,7 @@ use freshet_protocol::work::Page;
 use freshet_store::Identity;
 
 use crate::ImportError;
-use crate::tree::Tree;
+use crate::tree::{NONE, Tree};
 
 type Result<T> = std::result::Result<T, ImportError>;
 
@@ -30,7 +30,9 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 
 /// Gives a catalog the fields of the live types.
 pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
-    let tree = Tree::of(old);
+    let mut tree = Tree::of(old);
+    tree.edit("KafkaSource", |source| source.add("position", NONE))?;
+    tree.edit("KafkaSource", |source| source.add("key_format", NONE))?;
     tree.into_type()
 }
 

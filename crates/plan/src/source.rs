@@ -87,6 +87,33 @@ pub enum KafkaStart {
     At(i64),
 }
 
+/// Where a topic stood when a statement worked out its [`KafkaStart`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KafkaPosition {
+    /// A hash of the topic's id, or 0 if its brokers give topics none.
+    pub topic: u64,
+    /// The first offset to read of each partition that it had.
+    pub offsets: Vec<u64>,
+}
+
+/// How a topic's keys are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyFormat {
+    /// Avro or Protobuf, after the id of a schema in the table's registry.
+    Registry,
+    Json,
+    /// In two, four or eight bytes, the highest first.
+    Integer,
+    Text,
+    Bytes,
+}
+
+impl KeyFormat {
+    pub const ALL: [Self; 5] = [Self::Registry, Self::Json, Self::Integer, Self::Text, Self::Bytes];
+    /// As they are written in the option `kafka_key_format`, in the same order.
+    pub const NAMES: [&str; 5] = ["registry", "json", "integer", "text", "bytes"];
+}
+
 /// A part of a Kafka record, other than its value, that a column holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Included {
@@ -135,6 +162,10 @@ pub struct KafkaSource {
     pub registry: Option<SchemaRegistry>,
     pub protobuf: Option<Protobuf>,
     pub start: KafkaStart,
+    /// What that start meant when the table was created, unless it is the earliest.
+    pub position: Option<KafkaPosition>,
+    /// Without one, it is learned from the records.
+    pub key_format: Option<KeyFormat>,
     /// The columns that take nothing from a record's value, by their positions.
     pub included: BTreeMap<usize, Included>,
     /// See [`TableSource::named`].
@@ -183,7 +214,7 @@ impl KafkaSource {
 impl Catalog {
     /// The columns of a table in which no row has a NULL.
     ///
-    /// Debezium's update of a row that the table lacks leaves NULL in the columns whose values are unavailable, even in
+    /// If a row is deleted here just as Debezium updates it, the columns whose values are unavailable become NULL, even
     /// those that are `NOT NULL`. So in a table of its changes only the key is certain.
     pub fn never_null(&self, id: TableId) -> &[usize] {
         let table = &self.tables[&id];

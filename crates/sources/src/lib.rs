@@ -70,7 +70,13 @@ impl Probe for Context {
         Box::pin(async move {
             match question {
                 Question::Postgres { source, only, except } => postgres::describe(self, &source, only, &except).await,
-                Question::Kafka(source) => Ok((vec![kafka::describe(self, &source).await?], Vec::new())),
+                Question::Kafka { source, needs_columns, is_conditional } => {
+                    let columns = if needs_columns { kafka::columns(self, &source).await? } else { Vec::new() };
+                    let position = kafka::start_position(self, &source).await;
+                    // If the table turns out to be new, its admission fails without a position.
+                    let position = if is_conditional { position.unwrap_or_default() } else { position? };
+                    Ok((vec![ForeignTable { columns, position, ..ForeignTable::default() }], Vec::new()))
+                }
             }
         })
     }

@@ -84,7 +84,7 @@ async fn debezium_in_json_is_read_with_and_without_its_schema() {
         {"field": "price", "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}},
         {"field": "at", "type": "int64", "name": "io.debezium.time.Timestamp"},
     ]}]});
-    let row = |id: i32, price: Value, at: i64| json!({"id": id, "price": price, "day": 19_756, "at": at, "bytes": "AP8=", "doc": "{\"a\": 1}"});
+    let row = |id: i32, price: Value, at: i64| json!({"id": id, "price": price, "day": 19_756, "at": at, "bytes": "AP8=", "doc": "{\"a\": 1}", "list": [7]});
     let events = [
         (1, Some(json!({"schema": schema, "payload": {"op": "r", "after": row(1, json!("+y4="), 1_706_933_106_007)}}))),
         (2, Some(json!({"op": "c", "after": row(2, json!("-12.34"), 1_706_933_106_007_000)}))),
@@ -108,7 +108,7 @@ async fn debezium_in_json_is_read_with_and_without_its_schema() {
         |(id, event): (i32, Option<Value>)| (0, json!({ "id": id }).to_string(), event.map(|event| event.to_string()));
     Producer::new(broker.address, &[]).send(events.map(record)).await;
     until_rows(&cluster, r#"SELECT "offset" FROM events_errors ORDER BY 1"#, json!([[8], [9], [10]])).await;
-    let same = "price = -12.34 AND day = '2024-02-03' AND at = '2024-02-03 04:05:06.007' AND bytes = '\\x00ff' AND doc ->> 'a' = '1' AND list IS NULL";
+    let same = "price = -12.34 AND day = '2024-02-03' AND at = '2024-02-03 04:05:06.007' AND bytes = '\\x00ff' AND doc ->> 'a' = '1' AND list = '{7}'";
     until_rows(
         &cluster,
         &format!("SELECT id, {same} FROM events ORDER BY id"),
@@ -131,8 +131,8 @@ async fn until_debezium_gives(columns: &str, events: &[Value], query: &str, rows
 #[tokio::test(flavor = "multi_thread")]
 async fn debezium_null_in_not_null() {
     let event = json!({"op": "u", "after": {"id": 1, "body": "__debezium_unavailable_value"}});
-    let query = "SELECT id, body FROM t WHERE body IS NULL";
-    until_debezium_gives("id INT PRIMARY KEY, body TEXT NOT NULL", &[event], query, json!([[1, null]])).await;
+    let query = "SELECT count(*), (SELECT count(*) FROM t_errors) FROM t";
+    until_debezium_gives("id INT PRIMARY KEY, body TEXT NOT NULL", &[event], query, json!([[0, 1]])).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,7 @@
 //! Tables that are fed from Kafka topics.
 
+mod exactness;
+
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 

@@ -1,11 +1,11 @@
 //! Asks the brokers and the registry what a statement depends on, before it is applied.
 
 use freshet_gateway::Result;
-use freshet_plan::{Catalog, KafkaSource, KafkaStart, TableSource};
+use freshet_kafka::Bound;
+use freshet_plan::{Catalog, KafkaPosition, KafkaSource, KafkaStart, TableSource};
 use freshet_protocol::TableId;
-use freshet_sql::ForeignTable;
 
-use super::feed::Feed;
+use super::feed::{Feed, connect, folded_id};
 use super::registry::Registry;
 use super::{Topic, protobuf};
 use crate::{Context, Source, UNREACHABLE, refusal};
@@ -28,15 +28,20 @@ pub(crate) async fn admit(context: &Context, before: &Catalog, after: &Catalog, 
         if is_new && source.from.is_none() && source.start == KafkaStart::Earliest {
             continue;
         }
-        let at_same_address = moved_from.is_some_and(|old| brokers(old).any(|it| brokers(source).any(|new| new == it)));
-        let ask = async { Feed::new(context.clone(), topic.clone()).await?.is_same_topic(at_same_address).await };
-        match ask.await {
-            Ok(true) => {}
-            Ok(false) => {
-                let why = "the topic at the new address does not have the id of the one that it has read";
-                return Err(refusal("55000", topic.problem(why)));
-            }
-            Err(why) => return Err(refusal(sqlstate(&why), topic.problem(&why))),
+        let at_same_address = moved_from.is_none_or(|old| brokers(old).any(|it| brokers(source).any(|new| new == it)));
+        let failure = |why: String| refusal(sqlstate(&why), topic.problem(&why));
+        let feed = Feed::new(context.clone(), topic.clone()).await.map_err(failure)?;
+        if !feed.is_same_topic(at_same_address).await.map_err(failure)? {
+            let why = "the topic at the new address does not have the id of the one that it has read";
+            return Err(refusal("55000", topic.problem(why)));
+        }
+        if is_new && source.start != KafkaStart::Earliest && source.position.is_none() {
+            return Err(failure("its brokers did not tell where all of its partitions start".to_owned()));
+        }
+        if moved_from.is_some_and(|old| old.registry != source.registry)
+            && let Some(why) = feed.first_other_schema().await.map_err(failure)?
+        {
+            return Err(refusal("55000", topic.problem(&why)));
         }
     }
     Ok(())
@@ -52,8 +57,30 @@ fn sqlstate(why: &str) -> &'static str {
     OF_KAFKAS_CODES.into_iter().find(is_cause).map_or(UNREACHABLE, |(_, sqlstate)| sqlstate)
 }
 
+/// Asks every partition what the source's start means just now. `None` for the earliest.
+pub(crate) async fn start_position(context: &Context, source: &KafkaSource) -> Result<Option<KafkaPosition>> {
+    if source.start == KafkaStart::Earliest {
+        return Ok(None);
+    }
+    let ask = async {
+        let (client, _) = connect(context, source).await?;
+        let metadata = client.metadata().await?;
+        let partitions = Vec::from_iter(0..metadata.partitions.len() as i32);
+        // The ends come first, so that a record which arrives between the two questions is not passed over.
+        let mut offsets = client.offsets(&partitions, Bound::End).await?;
+        if let KafkaStart::At(time) = source.start {
+            let found = client.offsets(&partitions, Bound::Time(time)).await?;
+            offsets.extend(found.into_iter().filter(|(_, offset)| *offset < u64::MAX));
+        }
+        Ok(Some(KafkaPosition { topic: folded_id(&metadata), offsets: offsets.into_values().collect() }))
+    };
+    let failure =
+        |why: String| refusal(sqlstate(&why), format!("the table can't read topic \"{}\": {why}", source.topic));
+    ask.await.map_err(failure)
+}
+
 /// The columns for the fields of the topic's newest schema.
-pub(crate) async fn describe(context: &Context, source: &KafkaSource) -> Result<ForeignTable> {
+pub(crate) async fn columns(context: &Context, source: &KafkaSource) -> Result<Vec<(String, String)>> {
     let schema = match &source.registry {
         Some(registry) => {
             let answer = async { Registry::new(context, registry, source).await?.newest().await }.await;
@@ -72,5 +99,5 @@ pub(crate) async fn describe(context: &Context, source: &KafkaSource) -> Result<
         let is_unique = fields.iter().filter(|(other, _)| other.eq_ignore_ascii_case(name)).count() == 1;
         (if is_unique { name.to_ascii_lowercase() } else { name.clone() }, ty.clone())
     };
-    Ok(ForeignTable { columns: fields.iter().map(column).collect(), ..ForeignTable::default() })
+    Ok(fields.iter().map(column).collect())
 }

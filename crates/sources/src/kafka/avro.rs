@@ -46,6 +46,8 @@ pub(super) struct WriterSchema {
     pub hints: Arc<Hints>,
     /// More than it takes of the memory.
     pub bytes: usize,
+    /// Of its texts, if it is from a registry.
+    pub digest: u64,
 }
 
 /// A schema would take more memory than there is room for.
@@ -92,7 +94,11 @@ pub(super) fn list_of(item: String) -> String {
 
 impl WriterSchema {
     pub fn of_protobuf(schema: super::protobuf::Schema, bytes: usize) -> Self {
-        WriterSchema { parts: Vec::new(), protobuf: Some(schema), hints: Arc::default(), bytes }
+        WriterSchema { parts: Vec::new(), protobuf: Some(schema), hints: Arc::default(), bytes, digest: 0 }
+    }
+
+    pub fn with_digest(self, digest: u64) -> Self {
+        WriterSchema { digest, ..self }
     }
 
     /// The name of each field, with the type of a column for it. `None` unless the schema is a record's.
@@ -128,6 +134,7 @@ impl WriterSchema {
                 protobuf: None,
                 hints: Hints::of_avro(text, references).into(),
                 bytes: heap_bytes + text.len(),
+                digest: 0,
             }
         }))
     }
@@ -162,29 +169,22 @@ impl Use<'_> {
         }
     }
 
-    /// See [`Reader::exact`].
-    fn exact_columns<'s>(self, root: &'s Schema, names: &NamesRef) -> Option<BTreeMap<&'s str, usize>> {
-        let Schema::Record(record) = root else {
-            let column = *self.table.key.as_ref()?.first()?;
-            return (self.is_key && is_exact(root, names)).then(|| [("", column)].into());
-        };
-        let matcher = if self.is_key { FieldNames::of_key(self.table) } else { FieldNames::new(self.table) };
-        let columns = matcher.columns(record.fields.iter().map(|field| field.name.as_str())).ok()?;
-        let exact = record.fields.iter().zip(columns).filter(|(field, _)| is_exact(&field.schema, names));
-        Some(exact.filter_map(|(field, column)| Some((field.name.as_str(), column?))).collect())
+    /// See [`Reader::columns`].
+    fn columns<'s>(self, root: &'s Schema, names: &NamesRef<'s>) -> BTreeMap<&'s str, usize> {
+        match root {
+            Schema::Ref { name } => names.get(name).map(|named| self.columns(named, names)).unwrap_or_default(),
+            Schema::Union(union) => union.variants().iter().flat_map(|branch| self.columns(branch, names)).collect(),
+            Schema::Record(record) => {
+                let fields = || record.fields.iter().map(|field| field.name.as_str());
+                let columns = self.field_names().columns(fields()).unwrap_or_default();
+                fields().zip(columns).filter_map(|(field, column)| Some((field, column?))).collect()
+            }
+            _ => self.table.key.iter().flatten().take(self.is_key.into()).map(|column| ("", *column)).collect(),
+        }
     }
-}
 
-/// Whether the type has decimals or times, of which every digit counts.
-fn is_exact(schema: &Schema, names: &NamesRef) -> bool {
-    match schema {
-        Schema::Ref { name } => names.get(name).is_some_and(|named| matches!(named, Schema::Decimal(_))),
-        Schema::Union(union) => union.variants().iter().any(|branch| is_exact(branch, names)),
-        Schema::Array(array) => is_exact(&array.items, names),
-        Schema::Decimal(_) | Schema::BigDecimal | Schema::TimeMillis | Schema::TimeMicros => true,
-        Schema::TimestampMillis | Schema::TimestampMicros | Schema::TimestampNanos => true,
-        Schema::LocalTimestampMillis | Schema::LocalTimestampMicros | Schema::LocalTimestampNanos => true,
-        _ => false,
+    pub fn field_names(&self) -> FieldNames<'_> {
+        if self.is_key { FieldNames::of_key(self.table) } else { FieldNames::new(self.table) }
     }
 }
 
@@ -196,8 +196,9 @@ pub(super) struct Reader<'a> {
     pub hints: &'a Arc<Hints>,
     /// Without one, every field is read.
     purpose: Option<Use<'a>>,
-    /// The column of each of the record's fields that has decimals or times, or under `""` that of a key that is one.
-    exact: BTreeMap<&'a str, usize>,
+    /// The column of each of the record's fields, or under `""` that of a key that is only a value. It is empty if the
+    /// values are checked against their columns later.
+    columns: BTreeMap<&'a str, usize>,
 }
 
 impl<'a> Reader<'a> {
@@ -210,8 +211,8 @@ impl<'a> Reader<'a> {
         let resolved = resolve()?;
         // Debezium's records are checked once their encodings are decoded.
         let plain = purpose.filter(|it| it.envelope == Envelope::None && !schema.hints.is_flattened);
-        let exact = plain.and_then(|it| it.exact_columns(root, resolved.get_names())).unwrap_or_default();
-        Ok(Reader { root, resolved, datums, hints: &schema.hints, purpose, exact })
+        let columns = plain.map(|it| it.columns(root, resolved.get_names())).unwrap_or_default();
+        Ok(Reader { root, resolved, datums, hints: &schema.hints, purpose, columns })
     }
 
     pub fn to_json(&self, whole: &[u8]) -> Result<Vec<u8>, String> {
@@ -225,7 +226,15 @@ impl<'a> Reader<'a> {
         }
         let is_debezium = self.hints.is_flattened || self.purpose.is_some_and(|it| it.envelope != Envelope::None);
         let (names, purpose) = (self.resolved.get_names(), self.purpose);
-        let mut writer = Writer { names, purpose, exact: &self.exact, is_debezium, path: Vec::new(), out: Vec::new() };
+        let mut writer = Writer {
+            names,
+            purpose,
+            columns: &self.columns,
+            is_debezium,
+            path: Vec::new(),
+            last_exact: None,
+            out: Vec::new(),
+        };
         writer.value(value, self.root)?;
         writer.check_exact("", 0)?;
         Ok(writer.out)
@@ -287,14 +296,22 @@ fn take_long(datum: &mut &[u8]) -> Option<i64> {
     u64::try_from(bits).ok().map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
 }
 
+fn is_exact(value: &Avro) -> bool {
+    matches!(value, Avro::Decimal(_) | Avro::BigDecimal(_) | Avro::TimeMillis(_) | Avro::TimeMicros(_))
+        || matches!(value, Avro::TimestampMillis(_) | Avro::TimestampMicros(_) | Avro::TimestampNanos(_))
+        || matches!(value, Avro::LocalTimestampMillis(_) | Avro::LocalTimestampMicros(_) | Avro::LocalTimestampNanos(_))
+}
+
 struct Writer<'a> {
     names: &'a NamesRef<'a>,
     purpose: Option<Use<'a>>,
-    exact: &'a BTreeMap<&'a str, usize>,
+    columns: &'a BTreeMap<&'a str, usize>,
     /// Debezium uses Avro's timestamps for those without a time zone, and has counts that stand for the infinities.
     is_debezium: bool,
     /// The names of the fields of records that the value is in.
     path: Vec<&'a str>,
+    /// Where the last decimal or time begins, of which every digit counts.
+    last_exact: Option<usize>,
     out: Vec<u8>,
 }
 
@@ -303,6 +320,9 @@ impl<'a> Writer<'a> {
     fn value(&mut self, value: Avro, schema: &'a Schema) -> Result<(), String> {
         if self.out.len() > ALLOCATION_BYTES_MAX {
             return Err(format!("it takes over {} MiB as JSON", ALLOCATION_BYTES_MAX >> 20));
+        }
+        if is_exact(&value) {
+            self.last_exact = Some(self.out.len());
         }
         match (value, schema) {
             (value, Schema::Ref { name }) => {
@@ -382,7 +402,8 @@ impl<'a> Writer<'a> {
 
     /// Fails if this field of the whole record, whose value begins at `start`, would be rounded by its column.
     fn check_exact(&self, field: &str, start: usize) -> Result<(), String> {
-        let (Some(Use { table, .. }), Some(column), []) = (self.purpose, self.exact.get(field), &self.path[..]) else {
+        let column = self.columns.get(field).filter(|_| self.last_exact >= Some(start));
+        let (Some(Use { table, .. }), Some(column), []) = (self.purpose, column, &self.path[..]) else {
             return Ok(());
         };
         debezium::check_exact(table, *column, str::from_utf8(&self.out[start..]).expect("JSON is UTF-8"))

@@ -14,11 +14,12 @@ use freshet_plan::{KafkaSource, KafkaStart};
 use freshet_protocol::gateway::Sequence;
 use freshet_uplink::Upload;
 use futures::future::{join_all, try_join, try_join_all};
-use tokio::sync::{OnceCell, RwLock};
+use tokio::sync::{Mutex, OnceCell, RwLock};
 use tokio::time::sleep;
 
 use super::avro::Schemas;
 use super::compaction::Absence;
+use super::keys::KeyEvidence;
 use super::position::{Position, Progress};
 use super::reader::Reader;
 use super::registry::Registry;
@@ -38,14 +39,16 @@ const FIRST_PARTITIONS: &str = "partitions";
 const UNUSUAL_KEYS: &str = "spellings";
 /// The producer whose position is one more than the id that the table had when its source's table was last truncated.
 const SOURCE_TRUNCATED: &str = "truncated";
+/// The producer whose position stores the [`KeyEvidence`].
+const KEYS: &str = "keys";
 /// The producers whose positions store an [`Absence`].
 const ABSENCE: [&str; 2] = ["complete", "doubt"];
 
 /// What a survey found out about a partition that is not being read.
 #[derive(Clone)]
 pub(super) enum Finding {
-    /// It can be read from this position. Unless the log has that already, it must be sealed first.
-    Readable { position: Position, is_sealed: bool },
+    /// It can be read from this position. What the log does not say of it yet must be sealed first.
+    Readable { position: Position, news: Option<Progress> },
     /// It ends before this offset, up to which it was read. The log does not say so yet.
     Truncated(u64),
     /// It can't be read without skipping records, for this reason.
@@ -58,24 +61,38 @@ pub(super) fn truncation(offset: u64) -> String {
     format!("it has been truncated: what is left of the records that were read ends before offset {offset}")
 }
 
-/// Compares a partition's progress with the first offset that its broker has. If no gateway has seen it, it is to be read
-/// from the offset `first`.
-fn judge(progress: Progress, start: u64, first: u64) -> Finding {
-    let Position { offset, last } = match progress {
+/// Compares a partition's progress with the first offset that its broker has. If no gateway has seen it, its progress
+/// becomes `first`.
+fn judge(progress: Progress, start: u64, first: Progress) -> Finding {
+    let news = (progress == Progress::Unseen).then_some(first);
+    let Position { offset, last } = match news.unwrap_or(progress) {
         Progress::Truncated(offset) => return Finding::Broken(truncation(offset)),
         Progress::At(position) => position,
-        Progress::Unseen => Position { offset: first, last: None },
+        Progress::Unread(end) => Position { offset: start.min(end), last: None },
+        Progress::Unseen => unreachable!("it has been given its first progress"),
     };
     if offset < start {
         Finding::Broken(format!("the broker has dropped its records from offset {offset}, which were never read"))
     } else {
-        let position = Position { offset, last: last.filter(|last| last.offset >= start) };
-        Finding::Readable { position, is_sealed: progress != Progress::Unseen }
+        Finding::Readable { position: Position { offset, last: last.filter(|last| last.offset >= start) }, news }
     }
 }
 
+/// A client for the topic, and how long it may be used before it needs another token.
+pub(super) async fn connect(context: &Context, source: &KafkaSource) -> Result<(Client, Duration), String> {
+    let mut settings = source.settings.clone();
+    for (setting, name) in &source.secrets {
+        settings.insert(setting.clone(), context.secret(name).await?);
+    }
+    let lifetime = match source.settings.get(KafkaSource::TOKEN_URL) {
+        Some(url) => super::oauth::exchange_password(&mut settings, url).await?,
+        None => Duration::MAX,
+    };
+    Ok((Client::new(&source.topic, &settings, context.gateway.memory.source_message_bytes)?, lifetime))
+}
+
 /// The topic's id, folded to fit a sequence number. It is 0 if the brokers give topics no ids.
-fn folded_id(metadata: &Metadata) -> u64 {
+pub(super) fn folded_id(metadata: &Metadata) -> u64 {
     ((metadata.topic_id >> 64) ^ metadata.topic_id) as u64 >> 2
 }
 
@@ -88,6 +105,8 @@ pub(super) struct Feed {
     pub registry: Option<Registry>,
     /// Those that the registry has given, or the one that the table has itself.
     pub schemas: Arc<RwLock<Schemas>>,
+    /// As much as has been read of the log's [list of them](super::used_schemas).
+    pub used_schemas: Mutex<Vec<u64>>,
     /// What Freshet's log has recorded under [`TOPIC_ID`] and [`FIRST_PARTITIONS`].
     topic_id: OnceCell<u64>,
     first_partitions: OnceCell<u64>,
@@ -95,14 +114,7 @@ pub(super) struct Feed {
 
 impl Feed {
     pub async fn new(context: Context, topic: Topic) -> Result<Feed, String> {
-        let mut settings = topic.source.settings.clone();
-        for (setting, name) in &topic.source.secrets {
-            settings.insert(setting.clone(), context.secret(name).await?);
-        }
-        let lifetime = match topic.source.settings.get(KafkaSource::TOKEN_URL) {
-            Some(url) => super::oauth::exchange_password(&mut settings, url).await?,
-            None => Duration::MAX,
-        };
+        let (client, lifetime) = connect(&context, &topic.source).await?;
         let registry = match &topic.source.registry {
             Some(registry) => Some(Registry::new(&context, registry, &topic.source).await?),
             None => None,
@@ -110,15 +122,14 @@ impl Feed {
         let given = protobuf::given(&topic.source, context.gateway.memory.source_message_bytes).transpose()?;
         let given = Arc::new(RwLock::new(Schemas::from_iter(given.map(|schema| (protobuf::GIVEN, Ok(schema))))));
         let schemas = registry.as_ref().map_or(given, |registry| registry.schemas.clone());
-        let client =
-            Arc::new(Client::new(&topic.source.topic, &settings, context.gateway.memory.source_message_bytes)?);
         Ok(Feed {
             context,
             topic,
-            client,
+            client: Arc::new(client),
             lifetime,
             registry,
             schemas,
+            used_schemas: Mutex::default(),
             topic_id: OnceCell::new(),
             first_partitions: OnceCell::new(),
         })
@@ -133,7 +144,8 @@ impl Feed {
             let marks = [self.patient_mark(ABSENCE[0]).await, self.patient_mark(ABSENCE[1]).await];
             let absence = Absence::from_marks(marks, self.now_ms());
             let has_truncated_rows = self.patient_mark(SOURCE_TRUNCATED).await == self.table_mark();
-            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, absence).run().await?;
+            let keys = KeyEvidence::from_mark(self.patient_mark(KEYS).await, self.topic.source.key_format);
+            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, absence, keys).run().await?;
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
@@ -184,32 +196,39 @@ impl Feed {
 
     /// Examines some of the topic's `count` partitions.
     async fn examine(&self, partitions: &[i32], count: u64) -> Result<Vec<Finding>, String> {
+        let stored = self.topic.source.position.as_ref().map(|position| &position.offsets);
+        let count = stored.map_or(count, |offsets| offsets.len() as u64);
         let first_count = self.first_partitions.get_or_try_init(|| self.pin(FIRST_PARTITIONS, count));
         let progress = try_join_all(partitions.iter().map(|partition| self.progress(*partition)));
         let (first_count, progress) = try_join(first_count, progress).await.map_err(|error| error.to_string())?;
         let starts = self.client.offsets(partitions, Bound::Start).await?;
         let ends = self.client.offsets(partitions, Bound::End).await?;
         let firsts = match self.topic.source.start {
+            _ if let Some(offsets) = stored => &(0..).zip(offsets.iter().copied()).collect(),
+            // An imported table has no stored position, and may not have been read yet.
             KafkaStart::At(time) if progress.contains(&Progress::Unseen) => {
                 &self.client.offsets(partitions, Bound::Time(time)).await?
             }
-            KafkaStart::Latest => &ends,
-            _ => &starts,
+            _ => &ends,
         };
+        let at = |offset| Progress::At(Position { offset, last: None });
         let mut findings = Vec::new();
         for (id, progress) in partitions.iter().zip(progress) {
             findings.push(match progress {
                 // A truncation is final, and a broker may name too low an end. So only a fetch can prove one.
                 Progress::At(Position { offset, .. }) if offset > ends[id] => {
                     match self.client.reach(*id, offset).await? {
-                        Reach::Reached => judge(progress, starts[id], offset),
+                        Reach::Reached => judge(progress, starts[id], progress),
                         Reach::Behind => Finding::Unreachable(truncation(offset)),
                         Reach::OutOfRange => Finding::Truncated(offset),
                     }
                 }
                 // All records of a partition that was added were written while the table existed, so none may be missing.
-                _ if *id as u64 >= *first_count => judge(progress, starts[id], 0),
-                _ => judge(progress, starts[id], Some(firsts[id]).filter(|it| *it < u64::MAX).unwrap_or(ends[id])),
+                _ if *id as u64 >= *first_count => judge(progress, starts[id], at(0)),
+                _ if self.topic.source.start == KafkaStart::Earliest => {
+                    judge(progress, starts[id], Progress::Unread(ends[id].max(starts[id])))
+                }
+                _ => judge(progress, starts[id], at(Some(firsts[id]).filter(|it| *it < u64::MAX).unwrap_or(ends[id]))),
             });
         }
         Ok(findings)
@@ -227,7 +246,8 @@ impl Feed {
         if id == 0 {
             return Ok(metadata);
         }
-        let first = self.topic_id.get_or_try_init(|| self.pin(TOPIC_ID, id)).await;
+        let stored = self.topic.source.position.as_ref().map(|position| position.topic).filter(|id| *id != 0);
+        let first = self.topic_id.get_or_try_init(|| self.pin(TOPIC_ID, stored.unwrap_or(id))).await;
         let first = first.map_err(|error| error.to_string())?;
         if *first == id { Ok(metadata) } else { Err("it has been deleted and made anew".to_owned()) }
     }
@@ -238,18 +258,21 @@ impl Feed {
     pub async fn is_same_topic(&self, at_same_address: bool) -> Result<bool, String> {
         let id = folded_id(&*self.client.metadata().await?);
         let marks = try_join(self.mark(FIRST_PARTITIONS), self.mark(TOPIC_ID)).await;
-        let (partitions, first_id) = marks.map_err(|error| error.to_string())?;
+        let (partitions, first_id) = match (marks.map_err(|error| error.to_string())?, &self.topic.source.position) {
+            ((0, 0), Some(position)) => (position.offsets.len() as u64, position.topic),
+            (marks, _) => marks,
+        };
         Ok((partitions, first_id) == (0, 0) || first_id == id && (id != 0 || at_same_address))
     }
 
     /// Records a number in the log, unless one is recorded under that name already. Returns the recorded number.
-    async fn pin(&self, name: &str, number: u64) -> Result<u64> {
+    pub async fn pin(&self, name: &str, number: u64) -> Result<u64> {
         let mut upload = Upload::default();
         upload.batch.sequence = Some(Sequence { producer: self.producer(name), first: 1, last: number });
         if self.context.seal(upload).await? { Ok(number) } else { self.mark(name).await }
     }
 
-    async fn mark(&self, name: impl Display) -> Result<u64> {
+    pub async fn mark(&self, name: impl Display) -> Result<u64> {
         self.context.gateway.position(&self.producer(name)).await
     }
 
@@ -257,6 +280,11 @@ impl Feed {
     /// own id changes when it is truncated.
     fn producer(&self, name: impl Display) -> Arc<str> {
         format!("{PRODUCER_PREFIX}kafka:{}:{name}", self.topic.source.errors.0).into()
+    }
+
+    /// Has a batch record what the records have shown of the topic's keys.
+    pub fn note_keys(&self, upload: &mut Upload, keys: KeyEvidence) {
+        upload.batch.marks.push((self.producer(KEYS), keys.to_mark(self.topic.source.key_format)));
     }
 
     /// Has a batch record that the table may have keys in unusual spellings.
@@ -288,5 +316,20 @@ impl Feed {
             upload.batch.marks.extend(names.into_iter().zip(progress.to_marks()));
         }
         upload
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kafka_new_table_races_retention() {
+        let unread = Progress::from_marks(Progress::Unread(20).to_marks());
+        let first_offset = |start| match judge(unread, start, unread) {
+            Finding::Readable { position, .. } => Some(position.offset),
+            _ => None,
+        };
+        assert_eq!([0, 10, 20, 21].map(first_offset), [Some(0), Some(10), Some(20), None]);
     }
 }

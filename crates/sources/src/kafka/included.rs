@@ -31,7 +31,8 @@ pub(super) fn json(part: Included, ty: Type, partition: i32, record: &Record) ->
     serde_json::from_slice(&json).map_err(|why| why.to_string())
 }
 
-fn text(bytes: &[u8]) -> Option<&str> {
+/// The bytes as a value of a `text`, if they are one.
+pub(super) fn text(bytes: &[u8]) -> Option<&str> {
     str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'))
 }
 

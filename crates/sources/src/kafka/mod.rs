@@ -18,6 +18,7 @@ mod debezium;
 mod feed;
 mod fields;
 mod included;
+mod keys;
 pub(crate) mod oauth;
 mod position;
 mod protobuf;
@@ -27,9 +28,11 @@ mod registry;
 mod rejections;
 mod schema;
 mod spelling;
+mod stored;
 #[cfg(test)]
 mod testing;
 mod translate;
+mod used_schemas;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -38,7 +41,7 @@ use std::sync::Arc;
 use freshet_plan::{Catalog, KafkaSource, Table, TableSource};
 use freshet_protocol::TableId;
 
-pub(super) use self::admit::{admit, describe};
+pub(super) use self::admit::{admit, columns, start_position};
 pub use self::avro::avro_to_json;
 use self::feed::{Feed, SURVEY_INTERVAL};
 pub use self::protobuf::protobuf_to_json;

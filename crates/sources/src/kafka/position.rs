@@ -11,6 +11,8 @@ const DISTANCE_BITS: u32 = 16;
 const DIGEST_BITS: u32 = 46;
 /// In place of a witness, this mark says that the partition was found truncated. It is never read again.
 const TRUNCATED: u64 = 1 << (DISTANCE_BITS + DIGEST_BITS);
+/// And this one stands for [`Progress::Unread`].
+const UNREAD: u64 = TRUNCATED + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Position {
@@ -41,6 +43,8 @@ impl Witness {
 pub(super) enum Progress {
     /// No gateway has seen the partition yet.
     Unseen,
+    /// It is to be read from its oldest record. It ended at this offset when it was first seen, so it owes those from there on.
+    Unread(u64),
     At(Position),
     /// The partition has lost records that were read. It had been read up to this offset.
     Truncated(u64),
@@ -50,6 +54,7 @@ impl Progress {
     pub fn to_marks(self) -> [u64; 2] {
         match self {
             Progress::Unseen => [0, 0],
+            Progress::Unread(end) => [end + 1, UNREAD],
             Progress::Truncated(offset) => [offset + 1, TRUNCATED],
             Progress::At(Position { offset, last }) => {
                 let near = last.filter(|last| offset - last.offset < 1 << DISTANCE_BITS);
@@ -64,6 +69,9 @@ impl Progress {
         let Some(offset) = position.checked_sub(1) else { return Progress::Unseen };
         if witness == TRUNCATED {
             return Progress::Truncated(offset);
+        }
+        if witness == UNREAD {
+            return Progress::Unread(offset);
         }
         let (digest, distance) = (witness >> DISTANCE_BITS, witness & ((1 << DISTANCE_BITS) - 1));
         let last = offset.checked_sub(distance).filter(|_| distance > 0).map(|offset| Witness { offset, digest });

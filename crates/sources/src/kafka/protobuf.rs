@@ -12,7 +12,8 @@ use prost_reflect::prost::encoding::decode_varint;
 use prost_reflect::{DynamicMessage, FieldDescriptor, Kind, MapKey, MessageDescriptor, ReflectMessage, Value as Proto};
 use protox::file::{File, FileResolver, GoogleFileResolver};
 
-use super::avro::{ALLOCATION_BYTES_MAX, SchemaId, TooLarge, WriterSchema, list_of, temporal, unframe};
+use super::avro::{ALLOCATION_BYTES_MAX, SchemaId, TooLarge, Use, WriterSchema, list_of, temporal, unframe};
+use super::debezium::check_exact;
 
 /// The schema that a table has in its own options is kept under this id, which no registry gives out.
 pub(super) const GIVEN: SchemaId = SchemaId { number: 0, is_key: false };
@@ -97,7 +98,7 @@ fn parse_given(text: &str, name: Option<&str>, room_bytes: usize) -> Result<Writ
 
 /// One message as JSON, as a Kafka table with this `protobuf_schema` reads it. It is public for the fuzzer.
 pub fn protobuf_to_json(schema: &str, message: &[u8]) -> Result<Vec<u8>, String> {
-    parse_given(schema, None, ALLOCATION_BYTES_MAX)?.protobuf.expect("it was parsed as Protobuf").to_json(message)
+    parse_given(schema, None, ALLOCATION_BYTES_MAX)?.protobuf.expect("it was parsed as Protobuf").to_json(message, None)
 }
 
 impl Schema {
@@ -115,18 +116,17 @@ impl Schema {
     }
 
     /// Takes what follows the schema's id, or the whole value if the schema is the table's own.
-    pub fn to_json(&self, mut bytes: &[u8]) -> Result<Vec<u8>, String> {
+    pub fn to_json(&self, mut bytes: &[u8], purpose: Option<Use>) -> Result<Vec<u8>, String> {
         let mut descriptor = self.message.clone();
         if !self.is_given {
-            let path = take_path(&mut bytes).ok_or("it does not name a message after its schema's id")?;
-            let top = descriptor.parent_file().messages().nth(path.first().copied().unwrap_or_default());
-            let named =
-                top.and_then(|top| path.iter().skip(1).try_fold(top, |it, index| it.child_messages().nth(*index)));
-            descriptor = named.ok_or("its schema does not have the message that it names")?;
+            descriptor = self.take_message(&mut bytes)?;
         } else if let Some((_, framed)) = unframe(bytes) {
             // No bare message begins with a zero, since no field has that number.
             bytes = framed;
-            take_path(&mut bytes).ok_or("it does not name a message after its schema's id")?;
+            let named = self.take_message(&mut bytes)?;
+            if named != descriptor {
+                return Err(format!("it is a message {}, and not {}", named.full_name(), descriptor.full_name()));
+            }
         }
         if bytes.len() > MESSAGE_BYTES_MAX {
             return Err(format!("it is a message of over {} MiB", MESSAGE_BYTES_MAX >> 20));
@@ -134,8 +134,31 @@ impl Schema {
         let message =
             DynamicMessage::decode(descriptor, bytes).map_err(|why| format!("it is not valid Protobuf: {why}"))?;
         let mut json = Vec::new();
-        write_fields(&message, &mut json).map(|()| json)
+        write_fields(&message, &mut json)?;
+        purpose.map_or(Ok(()), |purpose| check_times(&message, purpose)).map(|()| json)
     }
+
+    /// Takes the path to a message of the schema.
+    fn take_message(&self, bytes: &mut &[u8]) -> Result<MessageDescriptor, String> {
+        let path = take_path(bytes).ok_or("it does not name a message after its schema's id")?;
+        let top = self.message.parent_pool().get_file_by_name(ROOT);
+        let top = top.and_then(|file| file.messages().nth(path.first().copied().unwrap_or_default()));
+        let named = top.and_then(|top| path.iter().skip(1).try_fold(top, |it, index| it.child_messages().nth(*index)));
+        named.ok_or_else(|| "its schema does not have the message that it names".to_owned())
+    }
+}
+
+/// Fails if a column would round or cut a `Timestamp` or a `Duration`.
+fn check_times(message: &DynamicMessage, purpose: Use) -> Written {
+    let is_time = |it: &MessageDescriptor| matches!(well_known(it), "Timestamp" | "Duration");
+    for (field, value) in message.fields().filter(|(field, _)| field.kind().as_message().is_some_and(is_time)) {
+        if let Ok(&[Some(column)]) = purpose.field_names().columns([field.name()]).as_deref() {
+            let mut json = Vec::new();
+            write(value, &field.kind(), &mut json)?;
+            check_exact(purpose.table, column, str::from_utf8(&json).expect("JSON is UTF-8"))?;
+        }
+    }
+    Ok(())
 }
 
 /// Takes a count and so many indexes, each of which is zigzag-encoded.

@@ -1,6 +1,6 @@
 //! Turns a topic's records into batches, until another gateway seals one first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -21,10 +21,11 @@ use super::buffer::{Buffer, Diverged};
 use super::compaction::Absence;
 use super::debezium::TRUNCATED;
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
+use super::keys::KeyEvidence;
 use super::position::Progress;
 use super::records::{Stretch, chunks, event_times};
 use super::rejections::{Rejected, RejectionLog};
-use super::spelling::{self, KeyWrite};
+use super::stored::{self, Conflicts, KeyWrite};
 
 /// How long the reader waits for records, and so how long the result of a survey may go unnoticed.
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -41,8 +42,8 @@ const SETTINGS_AGE_MAX: Duration = Duration::from_secs(10);
 #[derive(Default)]
 struct Encoded {
     writes: Vec<UnstoredWrite>,
-    /// The keys whose spellings count.
     keys: Vec<KeyWrite>,
+    evidence: KeyEvidence,
     rejected: Rejected,
     has_truncation: bool,
 }
@@ -70,6 +71,8 @@ pub(super) struct Reader {
     records_max: usize,
     /// Whether the table may have a key in an unusual spelling, so that all keys must be compared with its own.
     has_unusual_keys: bool,
+    /// What the records that were decoded have shown of the topic's keys.
+    evidence: KeyEvidence,
     /// Whether the table keeps rows that its source has truncated.
     has_truncated_rows: bool,
     /// The partitions that the last survey found unreadable, and why.
@@ -95,6 +98,7 @@ impl Reader {
         has_unusual_keys: bool,
         has_truncated_rows: bool,
         absence: Absence,
+        evidence: KeyEvidence,
     ) -> Reader {
         let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
         Reader {
@@ -105,6 +109,7 @@ impl Reader {
             sequence,
             records_max: BATCH_RECORDS_MAX,
             has_unusual_keys,
+            evidence,
             has_truncated_rows,
             unread: BTreeMap::new(),
             has_unreachable: false,
@@ -160,7 +165,7 @@ impl Reader {
 
     async fn heed(&mut self, findings: Vec<(i32, Finding)>) -> Result<(), End> {
         let news = findings.iter().filter_map(|(partition, finding)| match finding {
-            Finding::Readable { position, is_sealed: false } => Some((*partition, Progress::At(*position))),
+            Finding::Readable { news, .. } => Some((*partition, (*news)?)),
             Finding::Truncated(offset) => Some((*partition, Progress::Truncated(*offset))),
             _ => None,
         });
@@ -236,7 +241,10 @@ impl Reader {
     fn note_completeness(&mut self) {
         let complete_at = self.buffer.complete_at(&self.fetcher.take_ends());
         let Some(as_of) = complete_at.filter(|_| self.unread.is_empty()) else { return };
-        self.feed.context.caught_up([self.feed.topic.id], as_of);
+        // A table that may have rows which its source has deleted must not look fresh.
+        if !self.has_truncated_rows && self.absence.problem().is_none() {
+            self.feed.context.caught_up([self.feed.topic.id], as_of);
+        }
         if self.feed.topic.table.key.is_some() {
             self.absence.catch_up(self.feed.now_ms().saturating_sub(as_of.elapsed().as_millis() as u64));
         }
@@ -329,14 +337,21 @@ impl Reader {
     /// Makes the batch of a cut, with its rows and its bad records. If that grows to twice the size of the buffer, it is
     /// given up, and the next cut is smaller.
     async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<(Upload, Rejected)>, String> {
-        let Some(Encoded { mut writes, keys, mut rejected, has_truncation }) = self.encode(cut, Arc::default()).await?
-        else {
-            return Ok(None);
+        // A row says what the keys of all partitions mean, so the cut is read again until it has nothing new to tell.
+        let Encoded { mut writes, mut keys, mut rejected, has_truncation, .. } = loop {
+            let Some(encoded) = self.encode(cut, Arc::default()).await? else { return Ok(None) };
+            if std::mem::replace(&mut self.evidence, encoded.evidence) == encoded.evidence {
+                break encoded;
+            }
         };
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
-        if self.has_unusual_keys {
-            let stored = spelling::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
-            let conflicts = spelling::conflicts(keys, stored);
+        if !self.has_unusual_keys {
+            let updated: HashSet<_> = keys.iter().filter(|it| it.kept() != 0).map(|it| it.key.clone()).collect();
+            keys.retain(|write| updated.contains(&write.key));
+        }
+        if !keys.is_empty() {
+            let stored = stored::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
+            let conflicts = stored::conflicts(&self.feed.topic.table, keys, stored);
             if !conflicts.is_empty() {
                 drop(writes);
                 let Some(others) = self.encode(cut, conflicts.into()).await? else { return Ok(None) };
@@ -360,7 +375,7 @@ impl Reader {
     }
 
     /// What a cut becomes, in the order of its partitions. `None` if that is too large.
-    async fn encode(&mut self, cut: &[(i32, usize)], conflicts: Arc<[(i32, u64)]>) -> Result<Option<Encoded>, String> {
+    async fn encode(&mut self, cut: &[(i32, usize)], conflicts: Arc<Conflicts>) -> Result<Option<Encoded>, String> {
         let records: usize = cut.iter().map(|(_, count)| count).sum();
         let bytes_max = if records > 1 { 2 * self.feed.topic.buffer_bytes(&self.feed.context) } else { usize::MAX };
         let bytes = Arc::new(AtomicUsize::new(0));
@@ -387,6 +402,7 @@ impl Reader {
                 }
                 encoded.writes.extend(part.writes);
                 encoded.keys.extend(chunk.keys);
+                encoded.evidence = chunk.evidence;
                 encoded.has_truncation |= chunk.has_truncation;
             }
             Some(encoded)
@@ -394,14 +410,15 @@ impl Reader {
         let mut packed =
             self.decode(cut.iter().map(|&(partition, count)| (partition, 0..count)).collect(), pack).await?;
         packed.sort_unstable_by_key(|(partition, _)| *partition);
-        let mut whole = Encoded::default();
+        let mut whole = Encoded { evidence: self.evidence, ..Encoded::default() };
         for (_, part) in packed {
-            let Some(Encoded { writes, keys, rejected, has_truncation }) = part else {
+            let Some(Encoded { writes, keys, evidence, rejected, has_truncation }) = part else {
                 self.records_max = records / 2;
                 return Ok(None);
             };
             whole.writes.extend(writes);
             whole.keys.extend(keys);
+            whole.evidence.add(evidence);
             whole.rejected.add(rejected);
             whole.has_truncation |= has_truncation;
         }
@@ -414,14 +431,15 @@ impl Reader {
         ranges: Vec<(i32, Range<usize>)>,
         work: impl Fn(&Feed, &Schemas, Stretch) -> T + Clone + Send + 'static,
     ) -> Result<Vec<(i32, T)>, String> {
-        let (feed, queues) = (&self.feed, &mut self.buffer.queues);
+        let (feed, queues, evidence) = (&self.feed, &mut self.buffer.queues, self.evidence);
         // Each thread holds one chunk of records as text, and for Avro or Protobuf one record as the library represents it.
         let mut threads = feed.context.gateway.memory.ingest_buffer_bytes / (4 << 20);
         if let Some(registry) = &feed.registry {
             let records = ranges.iter().flat_map(|(partition, range)| {
                 queues[partition].last_row.iter().chain(&queues[partition].records[range.clone()])
             });
-            registry.load_for(&feed.topic, &Vec::from_iter(records)).await?;
+            registry.load_for(&feed.topic, evidence, &Vec::from_iter(records)).await?;
+            feed.check_loaded_schemas().await?;
         }
         if feed.registry.is_some() || feed.topic.source.protobuf.is_some() {
             threads = 4 * feed.context.gateway.memory.ingest_buffer_bytes / ALLOCATION_BYTES_MAX;
@@ -434,7 +452,8 @@ impl Reader {
             let (shared, schemas, work) = (feed.clone(), schemas.clone(), work.clone());
             let job = move || {
                 let now = shared.context.gateway.uplink.now();
-                let stretch = Stretch { partition, records: &records[range], last_row: last_row.as_ref(), now };
+                let stretch =
+                    Stretch { partition, records: &records[range], last_row: last_row.as_ref(), now, evidence };
                 Ok((partition, work(&shared, &schemas, stretch), (records, last_row)))
             };
             jobs.push(feed.context.gateway.cores.run(job));
@@ -461,6 +480,7 @@ impl Reader {
     async fn seal(&mut self, mut upload: Upload) -> Result<bool, End> {
         if self.feed.topic.table.key.is_some() {
             self.feed.note_absence(&mut upload, self.absence);
+            self.feed.note_keys(&mut upload, self.evidence);
         }
         self.feed.check_topic().await?;
         match self.feed.context.seal(upload).await {

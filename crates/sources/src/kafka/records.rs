@@ -1,6 +1,6 @@
 //! Turns a partition's records into writes.
 //!
-//! What a record becomes must not depend on how a gateway divides a partition into batches.
+//! Which row a record writes must not depend on how a gateway divides a partition into batches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,7 +18,8 @@ use freshet_protocol::work::Operation;
 
 use super::avro::Schemas;
 use super::debezium::TRUNCATED;
-use super::spelling::{CONFLICT, KeyWrite};
+use super::keys::KeyEvidence;
+use super::stored::{Conflicts, KeyWrite, present};
 use super::translate::{Line, Translator};
 use crate::shortened;
 
@@ -39,8 +40,10 @@ pub(super) struct Chunk<'a> {
     pub runs: Vec<Run>,
     /// A row of the dead-letter table for each record that can't be decoded.
     pub errors: Vec<Vec<Value>>,
-    /// The runs' rows once more, if the table keeps the spellings of its keys.
+    /// The runs' rows once more, if the table has a key.
     pub keys: Vec<KeyWrite>,
+    /// With that of all earlier records.
+    pub evidence: KeyEvidence,
     /// Whether one of the errors is Debezium's event for a truncation.
     pub has_truncation: bool,
 }
@@ -54,6 +57,7 @@ pub(super) struct Stretch<'a> {
     pub last_row: Option<&'a Record>,
     /// What the table's defaults read as `now()`.
     pub now: Timestamp,
+    pub evidence: KeyEvidence,
 }
 
 impl<'a> Stretch<'a> {
@@ -64,15 +68,19 @@ impl<'a> Stretch<'a> {
     }
 }
 
-/// Decodes a partition's records, one chunk at a time. The `conflicts` are sorted, and become errors.
+/// Decodes a partition's records, one chunk at a time. The `conflicts` become errors.
 pub(super) fn chunks<'a>(
     (table, source): (&'a Table, &'a KafkaSource),
     schemas: &'a Schemas,
     mut rest: Stretch<'a>,
-    conflicts: &'a [(i32, u64)],
+    conflicts: &'a Conflicts,
 ) -> impl Iterator<Item = Chunk<'a>> {
     let mut translator = Translator::new(table, source, schemas);
-    translator.now = rest.now;
+    (translator.now, translator.evidence) = (rest.now, rest.evidence);
+    // An imported table has rows, but no evidence from them.
+    if let Some(row) = rest.last_row.filter(|_| rest.evidence == KeyEvidence::default()) {
+        _ = translator.line(row);
+    }
     std::iter::from_fn(move || {
         let chunk = (!rest.records.is_empty()).then(|| first_chunk(&mut translator, rest, conflicts))?;
         rest.last_row = rest.row_before(chunk.records.last()?.offset + 1);
@@ -91,7 +99,7 @@ pub(super) fn event_times(
 ) -> Vec<Option<Timestamp>> {
     let column = table.watermark.expect("only a table with a watermark has event times").column;
     let mut times = Vec::with_capacity(stretch.records.len());
-    for Chunk { records, runs, errors, .. } in chunks((table, source), schemas, stretch, &[]) {
+    for Chunk { records, runs, errors, .. } in chunks((table, source), schemas, stretch, &Conflicts::new()) {
         // Such a table has no key, so each good record is one row, and the rows are in the records' order.
         let mut rows = runs.iter().flat_map(|(_, columns)| columns[column].as_primitive::<TimestampMicrosecondType>());
         let bad: BTreeSet<_> = errors.iter().map(|row| &row[1]).collect();
@@ -106,8 +114,8 @@ pub(super) fn event_times(
 
 fn first_chunk<'a>(
     translator: &mut Translator<'a>,
-    stretch @ Stretch { partition, records, mut last_row, .. }: Stretch<'a>,
-    conflicts: &[(i32, u64)],
+    stretch @ Stretch { partition, records, .. }: Stretch<'a>,
+    conflicts: &Conflicts,
 ) -> Chunk<'a> {
     let (table, is_debezium) = (translator.table, translator.source.envelope == Envelope::Debezium);
     let mut refused = Vec::new();
@@ -115,10 +123,9 @@ fn first_chunk<'a>(
     let mut groups: Vec<Group> = Vec::new();
     let (mut count, mut bytes) = (0, 0);
     while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
-        let is_conflict = conflicts.binary_search(&(partition, record.offset)).is_ok();
-        let line = if is_conflict { Err(CONFLICT.to_owned()) } else { translator.line(record, last_row) };
+        let conflict = conflicts.get(&(partition, record.offset));
+        let line = conflict.map_or_else(|| translator.line(record), |why| Err((*why).to_owned()));
         let line = line.and_then(|(operation, line)| Ok((operation, translator.include(line, partition)?)));
-        last_row = if record.value.is_some() { Some(record) } else { last_row };
         count += 1;
         bytes += match &line {
             Ok((_, line)) => line.json.len() + table.columns.len() * VALUE_BYTES,
@@ -137,18 +144,18 @@ fn first_chunk<'a>(
         decoded.extend(group.decode(translator, &mut refuse));
     }
     let mut keys = Vec::new();
-    if let Some(column) = translator.source.spelling {
-        for Group { operation, lines, columns } in &mut decoded {
+    for Group { operation, lines, columns } in decoded.iter_mut().filter(|_| table.key.is_some()) {
+        if let Some(column) = translator.source.spelling {
             columns[column] = Arc::new(Int64Array::from_iter(lines.iter().map(|line| line.spelling)));
-            let (encoded, is_delete) = (encode_keys(table, columns), *operation == Operation::Delete);
-            for (Line { record, spelling, .. }, key) in lines.iter().zip(encoded.iter()) {
-                keys.push(KeyWrite {
-                    record: (partition, record.offset),
-                    key: key.to_vec(),
-                    spelling: *spelling,
-                    is_delete,
-                });
-            }
+        }
+        for (row, (line, key)) in lines.iter().zip(encode_keys(table, columns).iter()).enumerate() {
+            keys.push(KeyWrite {
+                record: (partition, line.record.offset),
+                key: key.to_vec(),
+                spelling: line.spelling,
+                operation: *operation,
+                present: present(columns, row),
+            });
         }
     }
     let has_truncation = refused.iter().any(|(_, why)| why == TRUNCATED);
@@ -157,10 +164,17 @@ fn first_chunk<'a>(
         let index = records.partition_point(|other| other.offset < record.offset);
         let before = records[..index].last().or(stretch.last_row).filter(|_| is_debezium && record.value.is_none());
         let before = before.filter(|it| it.value.is_some() && it.key == record.key && it.offset + 1 == record.offset);
-        !before.is_some_and(|before| matches!(translator.line(before, None), Ok((Operation::Delete, _)) | Err(_)))
+        !before.is_some_and(|before| matches!(translator.line(before), Ok((Operation::Delete, _)) | Err(_)))
     });
     let errors = refused.into_iter().map(|(record, why)| error_row(partition, record, why)).collect();
-    Chunk { records: &records[..count], runs: in_order(table, decoded), errors, keys, has_truncation }
+    Chunk {
+        records: &records[..count],
+        runs: in_order(table, decoded),
+        errors,
+        keys,
+        evidence: translator.evidence,
+        has_truncation,
+    }
 }
 
 /// Records that have the same operation, each as a line of NDJSON.
@@ -174,7 +188,7 @@ struct Group<'a> {
 impl<'a> Group<'a> {
     /// Decodes the lines, and passes those that are not valid rows to `refuse`. Large or wide rows decode into several
     /// pieces, so this returns one group for each piece, in order.
-    fn decode(mut self, translator: &mut Translator, mut refuse: impl FnMut(&'a Record, String)) -> Vec<Self> {
+    fn decode(mut self, translator: &Translator, mut refuse: impl FnMut(&'a Record, String)) -> Vec<Self> {
         let table = translator.table;
         let operation = (self.operation, translator.now);
         let read = |text: &[u8]| {
@@ -182,12 +196,7 @@ impl<'a> Group<'a> {
             decode_each(Format::Ndjson, text, table, operation, &mut |piece| pieces.push(piece)).map(|()| pieces)
         };
         let all = |lines: &[Line]| lines.iter().map(|line| &line.json[..]).collect::<Vec<_>>().concat();
-        // A line that lacks a column of the key is no row. So it costs other topics nothing to look for those only now.
-        let pieces = read(&all(&self.lines)).or_else(|error| {
-            let amended = self.lines.iter_mut().filter_map(|line| translator.add_key(line)).count();
-            if amended > 0 { read(&all(&self.lines)) } else { Err(error) }
-        });
-        let pieces = pieces.unwrap_or_else(|_| {
+        let pieces = read(&all(&self.lines)).unwrap_or_else(|_| {
             let mut singles = Vec::new();
             self.lines.retain(|Line { record, json, .. }| {
                 let outcome = read(json).map(|pieces| singles.extend(pieces));
@@ -256,8 +265,10 @@ mod tests {
     use freshet_rows::Batch;
 
     use super::super::avro::{SchemaId, WriterSchema};
-    use super::super::spelling;
+    use super::super::stored;
     use super::*;
+
+    const NO_CONFLICTS: &Conflicts = &Conflicts::new();
 
     fn all(records: &[Record]) -> Stretch<'_> {
         Stretch { records, ..Stretch::default() }
@@ -272,7 +283,7 @@ mod tests {
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
 
         let (mut rows, mut runs) = (Vec::new(), Vec::new());
-        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), all(records), &[]) {
+        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), all(records), NO_CONFLICTS) {
             assert_eq!(chunk.errors, Vec::<Vec<Value>>::new());
             runs.extend(chunk.runs);
         }
@@ -296,11 +307,11 @@ mod tests {
                 offset,
                 timestamp: 0,
                 headers: [].into(),
-                key: is_tombstone.then(|| id.to_string().into()),
+                key: Some(id.to_string().into()),
                 value: (!is_tombstone).then(|| value.into()),
             }
         };
-        let records: Vec<_> = (0..1000).map(record).collect();
+        let records: Vec<_> = (1..1000).map(record).collect();
 
         let mut found = applied("id BIGINT PRIMARY KEY, version BIGINT, body TEXT", &records);
         let mut expected = Vec::new();
@@ -334,7 +345,9 @@ mod tests {
                 value: value.map(|value| value.to_owned().into()),
             };
             let records = Vec::from_iter(values.iter().map(record));
-            chunks((&catalog.tables[id], source), &Schemas::new(), all(&records), &[]).flat_map(|it| it.errors).count()
+            chunks((&catalog.tables[id], source), &Schemas::new(), all(&records), NO_CONFLICTS)
+                .flat_map(|it| it.errors)
+                .count()
         };
         assert_eq!(refused(&[(0, Some(insert)), (1, Some(delete)), (2, None)]), 0);
         assert_eq!([refused(&[(0, Some(insert)), (2, None)]), refused(&[(2, None)])], [1, 1]);
@@ -361,10 +374,14 @@ mod tests {
         let (records, schemas): (Vec<_>, _) = ((0..).zip(events).map(record).collect(), Schemas::new());
         let decode =
             |conflicts| chunks((&catalog.tables[id], source), &schemas, all(&records), conflicts).next().unwrap();
-        let Chunk { keys, errors, .. } = decode(&[]);
+        let Chunk { keys, errors, .. } = decode(NO_CONFLICTS);
         assert!(errors.is_empty() && keys.iter().all(|write| write.key == keys[0].key), "{ty}: {errors:?}");
         let is_checked = keys.iter().any(KeyWrite::is_unusual);
-        let conflicts = if is_checked { spelling::conflicts(keys, Default::default()) } else { Vec::new() };
+        let conflicts = if is_checked {
+            stored::conflicts(&catalog.tables[id], keys, Default::default())
+        } else {
+            Conflicts::new()
+        };
         let Chunk { keys, errors, .. } = decode(&conflicts);
         assert_eq!((keys[0].record, keys.len() + errors.len()), ((0, 0), events.len()));
         keys.len() - 1
@@ -429,7 +446,7 @@ mod tests {
         let record =
             |offset| Record { offset, value: Some(b"\0\0\0\0\x01\0\x80\x89\x7a\0".into()), ..Record::default() };
         let records: Vec<_> = (0..3).map(record).collect();
-        let chunks = chunks((&catalog.tables[id], source), &schemas, all(&records), &[]);
+        let chunks = chunks((&catalog.tables[id], source), &schemas, all(&records), NO_CONFLICTS);
         assert_eq!(chunks.map(|chunk| (chunk.records.len(), chunk.errors.len())).collect::<Vec<_>>(), [(1, 0); 3]);
     }
 

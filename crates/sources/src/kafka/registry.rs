@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use freshet_formats::FieldNames;
 use freshet_kafka::Record;
-use freshet_plan::{KafkaSource, SchemaRegistry};
+use freshet_plan::{KafkaSource, KeyFormat, SchemaRegistry};
 use reqwest::StatusCode;
 use serde::Deserialize;
+use sha2::{Digest, Sha256};
 use tokio::sync::RwLock;
 
 use super::avro::{SchemaId, Schemas, TooLarge, WriterSchema, unframe};
-use super::translate::unframe_key;
+use super::keys::{KeyEvidence, only_key_column, unframe_key};
 use super::{Topic, protobuf};
 use crate::{Context, shortened};
 
@@ -24,6 +25,9 @@ const SCHEMA_NOT_FOUND: u32 = 40_403;
 const REFERENCES_MAX: usize = 256;
 /// The most that is read for one schema and those that it refers to. A registry usually takes schemas of up to 1 MB.
 const SCHEMA_BYTES_MAX: usize = 8 << 20;
+/// How many ids are asked for in one batch only to see whether rows' keys are in them. Each of some eight-byte integers may
+/// seem to have another.
+const TRIED_IDS_MAX: usize = 32;
 
 pub(super) struct Registry {
     url: String,
@@ -75,15 +79,20 @@ impl Registry {
         })
     }
 
-    /// Loads the schemas that these records need. A key that is not needed may be anything, so its id is not asked for.
-    pub async fn load_for(&self, Topic { table, source, .. }: &Topic, records: &[&Record]) -> Result<(), String> {
+    /// Loads the schemas that these records need.
+    pub async fn load_for(&self, topic: &Topic, keys: KeyEvidence, records: &[&Record]) -> Result<(), String> {
+        let Topic { table, source, .. } = topic;
+        let may_be_framed = keys.formats(source).any(|format| format == KeyFormat::Registry);
         let of_value = |record: &Record| Some(SchemaId { number: unframe(record.value.as_ref()?)?.0, is_key: false });
-        let of_key = |record: &&Record| Some(SchemaId { number: unframe_key(record.key.as_ref()?)?.0, is_key: true });
-        // A tombstone is judged by the key of the row before it.
-        let needs_keys =
-            source.spelling.is_some() || records.iter().any(|it| it.value.is_none() && of_key(it).is_some());
-        let mut ids = BTreeSet::from_iter(records.iter().filter_map(|record| of_value(record)));
-        ids.extend(records.iter().filter(|_| needs_keys).filter_map(of_key));
+        let of_key = |record: &&Record| {
+            Some(SchemaId { number: unframe_key(record.key.as_ref().filter(|_| may_be_framed)?)?.0, is_key: true })
+        };
+        let mut ids = BTreeSet::new();
+        if only_key_column(table, source).is_some() && !keys.are_foreign(source) {
+            ids = BTreeSet::from_iter(records.iter().filter_map(of_key)).into_iter().take(TRIED_IDS_MAX).collect();
+        }
+        ids.extend(records.iter().filter_map(|record| of_value(record)));
+        ids.extend(records.iter().filter(|it| source.spelling.is_some() || it.value.is_none()).filter_map(of_key));
         self.load(ids.clone()).await?;
 
         let names = FieldNames::of_key(table);
@@ -110,9 +119,7 @@ impl Registry {
             if schemas.contains_key(id) {
                 continue;
             }
-            let schema = self.schema(*id).await;
-            let schema = schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?;
-            let schema = schema.map_err(|why| shortened(&why));
+            let schema = self.fetch(*id).await?.map_err(|why| shortened(&why));
             bytes += size(&schema);
             schemas.insert(*id, schema);
             if bytes > self.room_bytes {
@@ -124,6 +131,11 @@ impl Registry {
             }
         }
         Ok(())
+    }
+
+    /// As [`Registry::schema`], with a failure that names the registry.
+    pub async fn fetch(&self, id: SchemaId) -> Result<Result<WriterSchema, String>, String> {
+        self.schema(id).await.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))
     }
 
     /// Fetches one schema. The outer error means that the registry failed, and the inner one that the id has no usable
@@ -171,10 +183,11 @@ impl Registry {
         self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut referenced, &mut room).await?;
         let (names, texts) = referenced;
         let schema = match is_protobuf {
-            true => protobuf::parse(&answer.schema, names.into_iter().zip(texts).collect(), self.room_bytes),
+            true => protobuf::parse(&answer.schema, names.into_iter().zip(texts.clone()).collect(), self.room_bytes),
             false => WriterSchema::parse(&answer.schema, &texts, self.room_bytes),
         };
         let schema = schema.map_err(|TooLarge| format!("{what} is so large that this gateway needs more --memory"))?;
+        let schema = schema.map(|schema| schema.with_digest(digest(texts.iter().chain([&answer.schema]))));
         Ok(schema.map_err(|why| format!("{what} is not valid: {why}")))
     }
 
@@ -227,6 +240,21 @@ impl Registry {
         }
         Ok((status, serde_json::from_slice(&body).unwrap_or_default()))
     }
+}
+
+/// It is the same however a registry lays these texts out, and orders the members of their objects.
+fn digest<'a>(texts: impl Iterator<Item = &'a String>) -> u64 {
+    let mut digest = Sha256::new();
+    for text in texts {
+        match serde_json::from_str::<serde_json::Value>(text) {
+            Ok(mut json) => {
+                json.sort_all_objects();
+                digest.update(json.to_string());
+            }
+            Err(_) => text.split_whitespace().for_each(|word| digest.update(word)),
+        }
+    }
+    u64::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"))
 }
 
 #[cfg(test)]

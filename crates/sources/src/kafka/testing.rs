@@ -1,12 +1,15 @@
 //! Feeds records to a table, for tests.
 
 use freshet_kafka::Record;
-use freshet_plan::{Catalog, TableSource, Value};
+use freshet_plan::{Catalog, KafkaSource, TableSource, Value};
 use freshet_protocol::work::Operation;
 use freshet_rows::value_at;
 
 use super::avro::{SchemaId, Schemas, WriterSchema};
+use super::keys::KeyEvidence;
+use super::protobuf;
 use super::records::{Stretch, chunks};
+use super::stored::Conflicts;
 
 pub(super) struct Fed {
     catalog: Catalog,
@@ -26,7 +29,14 @@ impl Fed {
         let sql = format!("CREATE TABLE t {definition} WITH (kafka_brokers = 'nowhere', kafka_topic = 't'{options})");
         let mut catalog = Catalog::default();
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&sql).unwrap()).unwrap();
-        Fed { catalog, schemas: Schemas::new() }
+        let mut fed = Fed { catalog, schemas: Schemas::new() };
+        fed.schemas.extend(protobuf::given(fed.source(), usize::MAX).map(|schema| (protobuf::GIVEN, schema)));
+        fed
+    }
+
+    pub fn source(&self) -> &KafkaSource {
+        let Some(TableSource::Kafka(source)) = self.catalog.sources.values().next() else { unreachable!() };
+        source
     }
 
     /// The schema of the values and that of the keys both have the id 1.
@@ -44,7 +54,12 @@ impl Fed {
     /// Takes keys and values. Returns a line for each write, which begins with `+` for an insert, `~` for an update and `-`
     /// for a delete, and then a line for each error, which begins with `!`.
     pub fn records<B: AsRef<[u8]> + ?Sized>(&self, records: &[(&B, Option<&B>)]) -> Vec<String> {
-        let Some((id, TableSource::Kafka(source))) = self.catalog.sources.first_key_value() else { unreachable!() };
+        self.records_after(&mut 0, records)
+    }
+
+    /// The same, after records that have left this mark of [`KeyEvidence`] in the log.
+    pub fn records_after<B: AsRef<[u8]> + ?Sized>(&self, mark: &mut u64, records: &[(&B, Option<&B>)]) -> Vec<String> {
+        let (id, source) = (self.catalog.sources.keys().next().unwrap(), self.source());
         let record = |(offset, (key, value)): (u64, &(&B, Option<&B>))| Record {
             offset,
             timestamp: 0,
@@ -54,7 +69,10 @@ impl Fed {
         };
         let (table, records) = (&self.catalog.tables[id], Vec::from_iter((0..).zip(records).map(record)));
         let mut lines = Vec::new();
-        for chunk in chunks((table, source), &self.schemas, Stretch { records: &records, ..Stretch::default() }, &[]) {
+        let evidence = KeyEvidence::from_mark(*mark, source.key_format);
+        let stretch = Stretch { records: &records, evidence, ..Stretch::default() };
+        for chunk in chunks((table, source), &self.schemas, stretch, &Conflicts::new()) {
+            *mark = chunk.evidence.to_mark(source.key_format);
             for (operation, columns) in chunk.runs {
                 let sign = match operation {
                     Operation::Insert => '+',
@@ -77,6 +95,25 @@ impl Fed {
         }
         lines
     }
+}
+
+/// A datum of numbers, with the schema 1.
+pub(super) fn avro(numbers: &[i64]) -> Vec<u8> {
+    let mut bytes = b"\0\0\0\0\x01".to_vec();
+    for number in numbers {
+        let mut bits = (number << 1 ^ number >> 63) as u64;
+        while bits > 0x7f {
+            bytes.push(bits as u8 | 0x80);
+            bits >>= 7;
+        }
+        bytes.push(bits as u8);
+    }
+    bytes
+}
+
+pub(super) fn record(name: &str, fields: &[(&str, &str)]) -> String {
+    let fields = Vec::from_iter(fields.iter().map(|(name, ty)| format!(r#"{{"name": "{name}", "type": {ty}}}"#)));
+    format!(r#"{{"type": "record", "name": "{name}", "fields": [{}]}}"#, fields.join(","))
 }
 
 /// An expected error need only have some of the words, and `*` stands for any row.

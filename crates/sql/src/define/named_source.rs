@@ -8,7 +8,8 @@ use sqlparser::ast::{self, SqlOption};
 
 use super::Definer;
 use super::source::{
-    Options, check_shared, is_address, is_source_option, known_options, options_of_source, read_options, set_address,
+    KEY_FORMAT, Options, check_shared, is_address, is_source_option, key_format, known_options, options_of_source,
+    read_options, set_address,
 };
 use crate::syntax::{SourceAction, SourceStatement, identifier};
 use crate::{Condition, Error, Result};
@@ -29,7 +30,7 @@ fn changed(mut options: Options, set: &[SqlOption]) -> Result<Options> {
         let SqlOption::KeyValue { key, value } = option else { continue };
         let name = identifier(key);
         let is_known = known_options().iter().any(|(known, ..)| *known == name);
-        if is_known && !is_address(&name) {
+        if is_known && !is_address(&name) && name != KEY_FORMAT {
             return Err(Error::unsupported(format_args!("changing {name}"))
                 .hint("Only a source's hosts and credentials can change. Drop it, and create it again."));
         }
@@ -84,20 +85,30 @@ impl Definer<'_> {
 
     /// Applies the options of `ALTER TABLE .. SET` that belong to its source. All tables of a replication slot move together.
     pub(super) fn move_source_of(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
-        let options = Vec::from_iter(options.iter().filter(|option| is_source_option(option)).cloned());
-        if options.is_empty() {
+        let given = Vec::from_iter(options.iter().filter(|option| is_source_option(option)).cloned());
+        if given.is_empty() {
             return Ok(false);
         }
         let Some(before) = self.catalog.sources.get(&id).cloned() else {
             return Err(Condition::INVALID_PARAMETER.error("a table can get a source only when it is created"));
         };
+        let options = changed(options_of_source(&before), &given)?;
+        if let Some(TableSource::Kafka(source)) = self.catalog.sources.get_mut(&id) {
+            source.key_format = key_format(&options);
+            if matches!(&given[..], [SqlOption::KeyValue { key, .. }] if identifier(key) == KEY_FORMAT) {
+                return Ok(true);
+            }
+        } else if options.contains_key(KEY_FORMAT) {
+            return Err(
+                Condition::INVALID_PARAMETER.error(format!("{KEY_FORMAT} is an option of another kind of source"))
+            );
+        }
         if let Some(name) = before.named() {
             return Err(Condition::WRONG_OBJECT_TYPE
                 .error(format!("the table has its address from the source \"{name}\""))
                 .hint("Use ALTER SOURCE."));
         }
-        let (options, slot) =
-            (changed(options_of_source(&before), &options)?, self.catalog.followed(id).map(|it| it.database.slot));
+        let slot = self.catalog.followed(id).map(|it| it.database.slot);
         for (other, source) in &mut self.catalog.sources {
             if *other == id || matches!(source, TableSource::Postgres(it) if Some(it.database.slot) == slot) {
                 set_address(source, options.clone())?;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{
-    BinaryHandling, Catalog, Column, Envelope, Included, KafkaSource, KafkaStart, PostgresDatabase, PostgresSource,
-    Protobuf, SchemaRegistry, Table, TableSource, Type, Value,
+    BinaryHandling, Catalog, Column, Envelope, Included, KafkaPosition, KafkaSource, KafkaStart, KeyFormat,
+    PostgresDatabase, PostgresSource, Protobuf, SchemaRegistry, Table, TableSource, Type, Value,
 };
 use freshet_protocol::TableId;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
@@ -49,11 +49,16 @@ pub(super) const CONNECTION_OPTIONS: &[Known] = &[
 /// In the order of the variants of [`Envelope`], and of [`BinaryHandling`].
 const ENVELOPES: &[&str] = &["none", "debezium", "debezium_flattened"];
 const BINARY_MODES: &[&str] = &["bytes", "base64", "base64-url-safe", "hex"];
+/// A gateway adds this to a statement that has a `kafka_start`. It lists the numbers of a [`KafkaPosition`].
+pub(super) const POSITION: &str = "kafka_position";
+pub(super) const KEY_FORMAT: &str = "kafka_key_format";
 const SOURCE_OPTIONS: &[Known] = &[
     ("format", "", &["json", "avro", "protobuf"]),
     ("protobuf_schema", "", &[]),
     ("protobuf_message", "", &[]),
     ("kafka_start", "", &[]),
+    (POSITION, "", &[]),
+    (KEY_FORMAT, "", &KeyFormat::NAMES),
     ("envelope", "", ENVELOPES),
     ("binary_handling_mode", "", BINARY_MODES),
     ("postgres_table", "", &[]),
@@ -221,6 +226,7 @@ pub fn options_of_source(source: &TableSource) -> Options {
         KafkaStart::At(ms) => Some(freshet_scalar::print(&Value::Int(ms * 1000), Type::Timestamp) + "+00"),
     };
     options.extend(start.map(|start| ("kafka_start", start)));
+    options.extend(kafka.key_format.map(|format| (KEY_FORMAT, KeyFormat::NAMES[format as usize].to_owned())));
     options.extend(kafka.binary.map(|mode| ("binary_handling_mode", BINARY_MODES[mode as usize].to_owned())));
     options
 }
@@ -348,6 +354,8 @@ fn kafka(mut options: Options, from: Option<String>, errors: TableId) -> Result<
         registry,
         protobuf,
         start,
+        position: options.get(POSITION).map(|text| position(text, start)).transpose()?,
+        key_format: key_format(&options),
         included,
         from,
         envelope,
@@ -355,6 +363,21 @@ fn kafka(mut options: Options, from: Option<String>, errors: TableId) -> Result<
         spelling,
         errors,
     })
+}
+
+pub(super) fn key_format(options: &Options) -> Option<KeyFormat> {
+    let name = options.get(KEY_FORMAT)?;
+    KeyFormat::ALL.into_iter().find(|format| KeyFormat::NAMES[*format as usize] == name)
+}
+
+fn position(text: &str, start: KafkaStart) -> Result<KafkaPosition> {
+    let numbers = text.split(' ').map(|number| number.parse().ok().filter(|number| *number < 1 << 62));
+    match numbers.collect::<Option<Vec<u64>>>().as_deref() {
+        Some([topic, offsets @ ..]) if start != KafkaStart::Earliest && !offsets.is_empty() => {
+            Ok(KafkaPosition { topic: *topic, offsets: offsets.to_vec() })
+        }
+        _ => Err(INVALID.error(format!("{POSITION} is worked out from kafka_start, and can't be given"))),
+    }
 }
 
 fn start(text: &str) -> Result<KafkaStart> {

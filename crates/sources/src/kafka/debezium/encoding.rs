@@ -133,18 +133,19 @@ impl Hints {
             let encoding = |field: &Json| Some((field["name"].as_str()?.to_owned(), Encoding::of_avro(&field["type"])));
             Encodings::from_iter(fields_of(record).filter_map(encoding))
         };
-        let schema = parse(text);
-        let rows = fields_of(&schema).filter(|field| field["name"] == "before" || field["name"] == "after");
-        let rows = Vec::from_iter(rows.map(|field| not_null(&field["type"])));
-        let referenced = || {
+        let named = |name: &Json| {
             let unqualified = |name: &Json| Some(name.as_str()?.rsplit('.').next()?.to_owned());
-            let name = unqualified(rows.first()?);
+            let name = Some(unqualified(name)?);
             references.iter().map(|text| parse(text)).find(|other| unqualified(&other["name"]) == name)
         };
+        let root = not_null(&parse(text)).clone();
+        let schema = named(&root).unwrap_or(root);
+        let rows = fields_of(&schema).filter(|field| field["name"] == "before" || field["name"] == "after");
+        let rows = Vec::from_iter(rows.map(|field| not_null(&field["type"])));
         // If `after` has a type of its own, that counts.
         let row = match rows.iter().rfind(|ty| ty.is_object()) {
             Some(row) => encodings(row),
-            None => encodings(&referenced().unwrap_or_default()),
+            None => encodings(&rows.first().and_then(|name| named(name)).unwrap_or_default()),
         };
         let (fields, name) = (encodings(&schema), schema["connect.name"].as_str().unwrap_or_default());
         let is_json = |field: &Json| not_null(&field["type"])["connect.name"] == "io.debezium.data.Json";

@@ -307,7 +307,7 @@ impl<'a> Reader<'a> {
     fn kept(&self, column: usize, is_key: bool) -> Result<u64, String> {
         let table = self.table;
         let spaces = (column..table.columns.len()).find(|at| table.spelled_by(*at) == Some(column)).unwrap_or(column);
-        // If the table lacks the row, the column becomes NULL. See `Catalog::never_null`.
+        // If the row is deleted here at the same moment, the column becomes NULL. See `Catalog::never_null`.
         let must_not_be_null = self.source.envelope == Envelope::None && table.required.contains(&column);
         // The row that has the value may have expired.
         if is_key || spaces >= 64 || table.key.is_none() || must_not_be_null || table.expiry.is_some() {
@@ -321,12 +321,14 @@ impl<'a> Reader<'a> {
 pub(super) fn check_exact(table: &Table, column: usize, json: &str) -> Result<(), String> {
     let (Column { name, ty }, declared) = (&table.columns[column], table.declared.get(&column));
     let scalar = if let Type::Array(element) = ty { element.ty() } else { *ty };
+    // A float must print the same digits again, as in a key.
+    let is_key = matches!(scalar, Type::Float4 | Type::Float8);
     let may_round = match scalar {
-        Type::Numeric { .. } | Type::Date => true,
+        Type::Numeric { .. } | Type::Date | Type::Float4 | Type::Float8 => true,
         _ => matches!(declared, Some(Declared::Places(..6))),
     };
     let destination =
-        Destination { ty: *ty, declared, is_key: false, timestamp_unit: None, binary: None, connector: Connector::Any };
+        Destination { ty: *ty, declared, is_key, timestamp_unit: None, binary: None, connector: Connector::Any };
     let outcome = if may_round { destination.write(json, &Encoding::Plain, &mut Vec::new()) } else { Ok(()) };
     outcome.map_err(|why| format!("column \"{name}\": {why}"))
 }

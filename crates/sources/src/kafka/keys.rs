@@ -1,0 +1,286 @@
+//! Decides what a record's key means.
+//!
+//! Its bytes do not say that: `1234` is a text, and also 825,373,492 as Kafka writes an integer. But all keys of a topic have
+//! one format. Each row rules out the formats in which its record's key is not its own, and the log keeps that evidence. A
+//! key is used only if it means the same in all formats that are left. If none is left, the topic's keys are not the table's.
+
+use std::borrow::Cow;
+
+use arrow::array::ArrayRef;
+use freshet_formats::{Format, decode};
+use freshet_kafka::Record;
+use freshet_plan::{Envelope, KafkaSource, KeyFormat, Table, Type, Value};
+use freshet_protocol::work::Operation;
+use serde::de::IgnoredAny;
+use serde_json::Value as Json;
+
+use super::avro::{SchemaId, unframe};
+use super::debezium::Change;
+use super::fields::object;
+use super::included::text;
+use super::translate::{Line, Part, Translator, one_line};
+
+#[cfg(test)]
+mod tests;
+
+const FOREIGN: &str = "its key does not name its column, and rows have shown that the topic's keys are not the table's; give \
+    the table the topic's key";
+const UNTESTED: &str = "it is a tombstone whose key does not name its column, and the topic has had no row to show that its \
+    keys are the table's";
+
+/// What a topic's rows have shown of its keys. It only ever grows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct KeyEvidence {
+    /// A bit for each [`KeyFormat`].
+    ruled_out: u8,
+    has_rows: bool,
+}
+
+impl KeyEvidence {
+    /// Evidence counts only for the declaration that it was gathered under.
+    pub fn from_mark(mark: u64, declared: Option<KeyFormat>) -> KeyEvidence {
+        let evidence = KeyEvidence { ruled_out: mark as u8, has_rows: mark >> 8 & 1 == 1 };
+        if evidence.to_mark(declared) == mark { evidence } else { KeyEvidence::default() }
+    }
+
+    pub fn to_mark(self, declared: Option<KeyFormat>) -> u64 {
+        declared.map_or(0, |format| format as u64 + 1) << 9 | u64::from(self.has_rows) << 8 | u64::from(self.ruled_out)
+    }
+
+    pub fn add(&mut self, other: KeyEvidence) {
+        self.ruled_out |= other.ruled_out;
+        self.has_rows |= other.has_rows;
+    }
+
+    fn rule_out(&mut self, format: KeyFormat) {
+        self.ruled_out |= 1 << format as u8;
+    }
+
+    fn left(self, source: &KafkaSource) -> impl Iterator<Item = KeyFormat> + use<> {
+        let declared = source.key_format;
+        let is_left =
+            move |it: &KeyFormat| self.ruled_out & 1 << *it as u8 == 0 && declared.is_none_or(|only| only == *it);
+        KeyFormat::ALL.into_iter().filter(is_left)
+    }
+
+    pub fn are_foreign(self, source: &KafkaSource) -> bool {
+        self.left(source).next().is_none()
+    }
+
+    /// The formats that a key may have. Of keys that are not the table's, the rows tell nothing.
+    pub fn formats(self, source: &KafkaSource) -> impl Iterator<Item = KeyFormat> + use<> {
+        if self.are_foreign(source) { KeyEvidence::default() } else { self }.left(source)
+    }
+}
+
+/// The column that a key which is only a value would stand for. Any other key is an object, whose format is never in doubt.
+pub(super) fn only_key_column(table: &Table, source: &KafkaSource) -> Option<usize> {
+    let &[column] = table.key.as_deref()? else { return None };
+    (!source.included.contains_key(&column)).then_some(column)
+}
+
+/// As [`unframe`], but only with an id that a registry can give out. A small number in eight bytes would seem to have 0.
+pub(super) fn unframe_key(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    unframe(bytes).filter(|(number, _)| number.cast_signed() > 0)
+}
+
+/// A record's key, read in one format.
+pub(super) struct Key {
+    /// A line of NDJSON for the key's columns.
+    pub json: Vec<u8>,
+    /// `None` if it was an object that Freshet reads as it is.
+    pub change: Option<Change>,
+}
+
+impl Key {
+    /// Whether it was only a value, and named no column.
+    fn is_bare(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.is_bare_key)
+    }
+}
+
+impl<'a> Translator<'a> {
+    /// The key of the row that a tombstone deletes.
+    pub(super) fn deleted_key(&mut self, bytes: &[u8]) -> Result<Key, String> {
+        if self.table.key.iter().flatten().all(|at| self.source.included.contains_key(at)) {
+            return Ok(Key { json: one_line(b"{}")?, change: None });
+        }
+        let key = self.certain_key(bytes)?;
+        if key.is_bare() && !self.evidence.has_rows { Err(UNTESTED.to_owned()) } else { Ok(key) }
+    }
+
+    /// Learns from a row that has its own key. Gives any other its record's key, as ksqlDB and Kafka Streams expect.
+    pub(super) fn match_keys(&mut self, line: &mut Line, operation: Operation) -> Result<(), String> {
+        let (table, source) = (self.table, self.source);
+        let Some(wanted) = &table.key else { return Ok(()) };
+        let Some(mut fields) = object(&line.json) else { return Ok(()) };
+        let given = self.rows.by_column(&fields).unwrap_or_default();
+        let is_missing = |at: &&usize| {
+            let is_computed = table.is_generated(**at) || table.constraints.defaults.contains_key(at);
+            !given.contains_key(at) && !source.included.contains_key(at) && !is_computed
+        };
+        let missing = Vec::from_iter(wanted.iter().filter(is_missing));
+        if missing.is_empty() {
+            // The key in Debezium's delete may be a filler.
+            if let Some(column) = only_key_column(table, source).filter(|_| operation != Operation::Delete) {
+                self.learn(line.record, &line.json, given.get(&column).map(|(_, json)| *json));
+            }
+            return Ok(());
+        }
+        let bytes = line.record.key.as_ref().filter(|_| !given.is_empty() && source.envelope != Envelope::Debezium);
+        let Some(bytes) = bytes else { return Ok(()) };
+        let key = self.certain_key(bytes).map_err(|why| format!("its value lacks a required key, and {why}"))?;
+        let Some(of_key) = object(&key.json) else { return Ok(()) };
+        let by_column = self.keys.by_column(&of_key)?;
+        for (at, (name, _)) in by_column.iter().filter(|(at, _)| missing.contains(at)) {
+            fields.insert(table.columns[*at].name.clone(), of_key[*name]);
+        }
+        line.json = one_line(&serde_json::to_vec(&fields).map_err(|why| why.to_string())?)?;
+
+        let mut evidence = KeyEvidence { has_rows: true, ..self.evidence };
+        let fitting = self.fitting_formats(bytes);
+        self.evidence.left(source).filter(|it| !fitting.contains(it)).for_each(|it| evidence.rule_out(it));
+        let tells = evidence != self.evidence && only_key_column(table, source).is_some();
+        if tells && self.decoded_key(&key.json, Operation::Delete).is_some() {
+            self.evidence = evidence;
+        }
+        Ok(())
+    }
+
+    /// Rules out the formats in which the record's key is not that of its `row`, whose field for it is `own`.
+    fn learn(&mut self, record: &Record, row: &[u8], own: Option<&str>) {
+        let operation = if own.is_some() { Operation::Delete } else { Operation::Insert };
+        let Some(bytes) = record.key.as_ref().filter(|key| !key.is_empty()) else {
+            self.evidence.has_rows = self.evidence.has_rows || self.decoded_key(row, operation).is_some();
+            return;
+        };
+        let mut evidence = KeyEvidence { has_rows: true, ..self.evidence };
+        for format in self.evidence.left(self.source) {
+            let key = self.key_in(format, bytes).map(|key| key.json).unwrap_or_default();
+            let fields = object(&key).unwrap_or_default();
+            if self.keys.by_column(&fields).unwrap_or_default().values().any(|(_, json)| Some(*json) == own) {
+                continue;
+            }
+            // A record that is no row tells nothing.
+            let Some(of_row) = self.decoded_key(row, operation) else { return };
+            if self.decoded_key(&key, Operation::Delete) != Some(of_row) {
+                evidence.rule_out(format);
+            }
+        }
+        self.evidence = evidence;
+    }
+
+    /// What a key means in every format that it may have.
+    fn certain_key(&mut self, bytes: &[u8]) -> Result<Key, String> {
+        let formats = self.fitting_formats(bytes);
+        let Some((&first, others)) = formats.split_first() else {
+            return Err(match text(bytes) {
+                Some(_) => "its key is not the table's, in the format of the topic's other keys",
+                None => "its key is binary, and is not the table's in the format of the topic's other keys",
+            }
+            .to_owned());
+        };
+        let key = self.key_in(first, bytes);
+        for &format in others {
+            let other = self.key_in(format, bytes);
+            let [json, other] = [&key, &other].map(|key| key.as_ref().map_or(&[][..], |key| &key.json));
+            if json != other && self.decoded_key(json, Operation::Delete) != self.decoded_key(other, Operation::Delete)
+            {
+                let [first, other] = [first, format].map(|format| KeyFormat::NAMES[format as usize]);
+                return Err(format!(
+                    "its key's format may be '{first}' or '{other}'; give the table a kafka_key_format"
+                ));
+            }
+        }
+        key.and_then(|key| {
+            if key.is_bare() && self.evidence.are_foreign(self.source) { Err(FOREIGN.to_owned()) } else { Ok(key) }
+        })
+    }
+
+    /// The formats that are left in which these bytes are well formed, whether or not they are a key of the table.
+    fn fitting_formats(&mut self, bytes: &[u8]) -> Vec<KeyFormat> {
+        let is_open = self.evidence.formats(self.source).count() == KeyFormat::ALL.len();
+        let mut formats = Vec::from_iter(self.evidence.formats(self.source).filter(|it| self.fits(*it, bytes)));
+        // An object of the key's columns says itself what it is, unless the rows have said otherwise.
+        if is_open
+            && formats.len() > 1
+            && let Ok(Key { json, .. }) = self.key_in(KeyFormat::Json, bytes)
+            && object(bytes).is_some()
+            && self.decoded_key(&json, Operation::Delete).is_some()
+        {
+            formats = vec![KeyFormat::Json];
+        }
+        formats
+    }
+
+    fn fits(&self, format: KeyFormat, bytes: &[u8]) -> bool {
+        let only = only_key_column(self.table, self.source).map(|column| self.table.columns[column].ty);
+        match (format, only) {
+            (KeyFormat::Registry, _) => self.source.registry.is_some() && unframe_key(bytes).is_some(),
+            (KeyFormat::Json, _) => serde_json::from_slice::<IgnoredAny>(self.unframed_json(bytes)).is_ok(),
+            (KeyFormat::Integer, Some(Type::Int2 | Type::Int4 | Type::Int8)) => big_endian(bytes).is_some(),
+            (KeyFormat::Text, Some(Type::Text)) => text(bytes).is_some(),
+            (KeyFormat::Text, Some(Type::Bytea)) => bytes.starts_with(b"\\x") && text(bytes).is_some(),
+            (KeyFormat::Text, Some(_)) => text(bytes).is_some_and(|it| !it.trim_ascii().contains(char::is_control)),
+            (KeyFormat::Bytes, Some(Type::Bytea)) => true,
+            (KeyFormat::Integer | KeyFormat::Text | KeyFormat::Bytes, _) => false,
+        }
+    }
+
+    /// Confluent's serializer for JSON Schema has the same framing as the others.
+    fn unframed_json<'r>(&self, bytes: &'r [u8]) -> &'r [u8] {
+        unframe_key(bytes).filter(|_| self.source.registry.is_none()).map_or(bytes, |(_, json)| json)
+    }
+
+    fn key_in(&mut self, format: KeyFormat, bytes: &[u8]) -> Result<Key, String> {
+        let (json, hints) = self.key_as_json(format, bytes)?;
+        let change = self.debezium.key(&json, hints)?;
+        Ok(Key { json: one_line(change.as_ref().map_or(&json, |change| &change.row))?, change })
+    }
+
+    /// A key as JSON, if it is in one of the formats that can have fields.
+    pub(super) fn key_with_fields<'r>(&self, bytes: &'r [u8]) -> Option<Cow<'r, [u8]>>
+    where
+        'a: 'r,
+    {
+        [KeyFormat::Registry, KeyFormat::Json].into_iter().find_map(|it| Some(self.key_as_json(it, bytes).ok()?.0))
+    }
+
+    fn key_as_json<'r>(&self, format: KeyFormat, bytes: &'r [u8]) -> Result<Part<'r>, String>
+    where
+        'a: 'r,
+    {
+        let json = |json: Json| Ok((json.to_string().into_bytes().into(), None));
+        let is_textual = self.table.key.iter().flatten().all(|at| self.table.columns[*at].ty == Type::Text);
+        match Some(format).filter(|format| self.fits(*format, bytes)) {
+            Some(KeyFormat::Registry) if let Some((number, datum)) = unframe_key(bytes) => {
+                self.read_datum(SchemaId { number, is_key: true }, datum)
+            }
+            Some(KeyFormat::Json) => Ok((self.unframed_json(bytes).into(), None)),
+            Some(KeyFormat::Integer) => json(big_endian(bytes).into()),
+            Some(KeyFormat::Text) if bytes.starts_with(b"Struct{") && self.source.key_format.is_none() => {
+                Err("its key was written by Kafka Connect's StringConverter; set the connector's key.converter"
+                    .to_owned())
+            }
+            // For any other column, a number means the same as its text.
+            Some(KeyFormat::Text) if !is_textual && serde_json::from_slice::<i64>(bytes).is_ok() => {
+                Ok((bytes.into(), None))
+            }
+            Some(KeyFormat::Text) => json(text(bytes).into()),
+            Some(KeyFormat::Bytes) => json(freshet_scalar::print(&Value::Bytes(bytes.to_vec()), Type::Bytea).into()),
+            _ => Err("its key has another format".to_owned()),
+        }
+    }
+
+    /// The values that the table would store for a line's key.
+    fn decoded_key(&self, json: &[u8], operation: Operation) -> Option<Vec<ArrayRef>> {
+        let columns = decode(Format::Ndjson, json, self.table, operation).ok()?.pop()?;
+        Some(self.table.key.as_ref()?.iter().map(|at| columns[*at].clone()).collect())
+    }
+}
+
+fn big_endian(bytes: &[u8]) -> Option<i64> {
+    let short = || bytes.try_into().map(|bytes| i16::from_be_bytes(bytes).into());
+    let int = || bytes.try_into().map(|bytes| i32::from_be_bytes(bytes).into());
+    bytes.try_into().map(i64::from_be_bytes).or_else(|_| int()).or_else(|_| short()).ok()
+}
