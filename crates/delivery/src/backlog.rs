@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::Shared;
 use crate::changes::Survey;
 use crate::channel::Channel;
+use crate::readable::Skips;
 use crate::ring::Run;
 
 /// Several epochs are read together only if they take at most one in so many of the budget's bytes.
@@ -63,6 +64,7 @@ impl Backlog {
                 step = step => step,
                 () = self.until_overtaken(shared, after) => Step::Interrupted,
             };
+            let skips = Skips::of(&uplink.cluster(), &self.team, after, upto);
             let mut state = self.channel.state();
             let is_new = |epoch| state.ring.head() < epoch && state.ring.end().is_none();
             match step {
@@ -73,13 +75,13 @@ impl Backlog {
                 Step::NoRoom(epoch) if is_new(epoch) => {
                     let view = &self.channel.shape.name;
                     tracing::warn!(%view, %epoch, "no room for an epoch's changes; subscribers get a snapshot");
-                    state.ring.skip_to(epoch);
+                    state.ring.skip_to(epoch, &skips);
                     state.ring.lose(Epoch(epoch.0 - 1));
                 }
-                Step::Forgotten if is_new(upto) => state.ring.skip_to(upto),
+                Step::Forgotten if is_new(upto) => state.ring.skip_to(upto, &skips),
                 // The view came to this team after the ring's head. Subscribers recall the gap from the team before.
                 Step::Failed(failure) if failure.is_elsewhere() && state.catching_up.len() == 1 && is_new(upto) => {
-                    state.ring.skip_to(upto);
+                    state.ring.skip_to(upto, &skips);
                 }
                 Step::Failed(failure) => return shared.drop_server(&mut state, &self.team, failure),
                 Step::Read(..) | Step::NoRoom(_) | Step::Forgotten | Step::Interrupted => continue,

@@ -10,7 +10,7 @@ use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
 use freshet_rows::lookup::{IndexLayout, Lookup, Visible};
 use freshet_store::StoreError;
-use freshet_uplink::{Unanswered, Uplink, watch};
+use freshet_uplink::{Uplink, watch};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -18,16 +18,18 @@ use crate::{Route, compute, lock};
 
 /// For a gateway that has just started to find its cluster, and for the store to answer.
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
-/// A check that is only a precaution is given up after this, so that reading still works without a leader.
-const CONFIRM_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A request waits this long for a leader to vouch for the gateway, which is enough for a standby to take over.
+const CONFIRM_WAIT_MAX: Duration = Duration::from_secs(10);
+/// After this a check is made again, since the leader may have changed.
+const CHECK_WAIT_MAX: Duration = Duration::from_secs(5);
 const CHECK_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoCatalog {
     #[error("the catalog can't be had, because the coordinator or the store does not answer")]
     Unreachable,
-    #[error(transparent)]
-    Unanswered(#[from] Unanswered),
+    #[error("no coordinator answers, so this gateway can't tell whether it is up to date")]
+    Unvouched,
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("catalog version {0} was written by a version of Freshet that this one can't read")]
@@ -134,13 +136,15 @@ impl Catalogs {
 
     /// One that has all DDL that was answered before the call, on any gateway. It costs a call to the coordinator.
     pub async fn certain(&self) -> Result<Arc<Version>, NoCatalog> {
-        self.uplink.sync().await?;
+        self.uplink.sync().await.map_err(|_| NoCatalog::Unvouched)?;
         self.newest().await
     }
 
-    /// As [`Catalogs::certain`] if the coordinator answers soon, and else the newest. A crowd shares one call.
+    /// As [`Catalogs::certain`], but a crowd shares one call, and it is made again if the leader changes.
     pub async fn confirmed(&self) -> Result<Arc<Version>, NoCatalog> {
-        self.confirm_within(CONFIRM_WAIT_MAX).await;
+        if !self.confirm_within(CONFIRM_WAIT_MAX).await {
+            return Err(NoCatalog::Unvouched);
+        }
         self.newest().await
     }
 
@@ -156,7 +160,7 @@ impl Catalogs {
         loop {
             self.check_wanted.notified().await;
             let check = self.checks_begun.fetch_add(1, SeqCst) + 1;
-            match timeout(CONFIRM_WAIT_MAX, self.uplink.sync()).await {
+            match timeout(CHECK_WAIT_MAX, self.uplink.sync()).await {
                 Ok(Ok(())) => _ = self.checks_ended.send_replace(check),
                 // Another attempt is made for as long as somebody waits.
                 _ if self.checks_ended.receiver_count() > 0 => {

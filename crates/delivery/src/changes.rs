@@ -9,10 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_limits::Claim;
 use freshet_protocol::results::{Answer, ErrorChange, Question, Reply};
-use freshet_protocol::{Epoch, Generation, Rank, ViewId, ViewSet};
-use freshet_uplink::{Answers, Uplink};
+use freshet_protocol::{Epoch, Generation, Rank, TeamId, ViewId, ViewSet};
+use freshet_uplink::{Answers, Cluster, Uplink};
 use futures::future::join_all;
 
+use crate::readable::Skips;
 use crate::ring::Run;
 
 /// A longer message would keep the answers about other views waiting on its connection.
@@ -27,6 +28,27 @@ pub(crate) fn share_of_worker(bytes: usize, workers: usize) -> u64 {
     (bytes / workers.max(1)).clamp(ANSWER_BYTES_MIN, ANSWER_BYTES_MAX) as u64
 }
 
+/// What one team has said of some views, for a range of epochs.
+pub(crate) struct Runs {
+    pub team: TeamId,
+    pub skips: Skips,
+    /// It lacks the views that have not changed, and its runs lack their skips.
+    pub by_view: BTreeMap<ViewId, Run>,
+}
+
+impl Runs {
+    async fn new(uplink: &Uplink, team: TeamId, by_view: BTreeMap<ViewId, Run>, after: Epoch, upto: Epoch) -> Runs {
+        // The workers may have heard of an epoch before this gateway has.
+        let is_known = |cluster: &Cluster| !team.is_fork() || cluster.at_or_after(upto).is_some();
+        let skips = uplink.until(|cluster| is_known(cluster).then(|| Skips::of(cluster, &team, after, upto))).await;
+        Runs { team, skips, by_view }
+    }
+
+    pub fn take(&mut self, view: ViewId) -> Run {
+        Run { skips: self.skips.clone(), ..self.by_view.remove(&view).unwrap_or_default() }
+    }
+}
+
 /// Asks for the changes of `after + 1 ..= upto`, at most `bytes_max` from each worker. Also gives the newest epoch that
 /// every worker has finished.
 pub(crate) async fn ask(
@@ -35,10 +57,11 @@ pub(crate) async fn ask(
     after: Epoch,
     upto: Epoch,
     bytes_max: u64,
-) -> (Option<BTreeMap<ViewId, Run>>, Epoch) {
-    let answers = uplink.ask(Question::Changes { views, after, upto, bytes_max }).await.answers;
+) -> (Option<Runs>, Epoch) {
+    let (team, Answers { answers, .. }) = uplink.ask_whoever(Question::Changes { views, after, upto, bytes_max }).await;
     let done = answers.iter().map(|answer| answer.done).min().unwrap_or(upto).max(upto);
-    (gather(answers), done)
+    let Some(by_view) = gather(answers) else { return (None, done) };
+    (Some(Runs::new(uplink, team, by_view, after, upto).await), done)
 }
 
 /// Joins the workers' parts. `None` if any of them no longer has its own.
@@ -88,7 +111,7 @@ impl Survey {
     /// Surveys `after + 1 ..= upto`. `None` if the workers no longer have all of that.
     pub async fn take(uplink: &Uplink, view: ViewId, after: Epoch, upto: Epoch) -> Option<Survey> {
         let question = Question::Changes { views: [view].into_iter().collect(), after, upto, bytes_max: 0 };
-        let Answers { generation, answers } = uplink.ask(question).await;
+        let (team, Answers { generation, answers }) = uplink.ask_whoever(question).await;
         let (mut holders, mut sizes) = (Vec::new(), BTreeMap::<Epoch, usize>::new());
         for (rank, answer) in (0..).map(Rank).zip(&answers) {
             let Reply::Changes { left_out, .. } = &answer.reply else { return None };
@@ -97,7 +120,7 @@ impl Survey {
                 *sizes.entry(size.epoch).or_default() += size.bytes as usize;
             }
         }
-        let run = Run { is_left_out: false, ..gather(answers)?.remove(&view).unwrap_or_default() };
+        let run = Run { is_left_out: false, ..Runs::new(uplink, team, gather(answers)?, after, upto).await.take(view) };
         Some(Survey { view, after, upto, generation, holders, sizes, run })
     }
 

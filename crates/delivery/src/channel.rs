@@ -1,6 +1,6 @@
 //! All that a gateway holds of one watched view, keyed table or live query, shared by its subscribers.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
@@ -136,8 +136,6 @@ pub(crate) struct Channel {
 pub(crate) struct State {
     /// The teams that serve the view, without those in which it is known to be stopped.
     pub route: Route,
-    /// The forks that have ever been on the route. The view must not be shown at an epoch that one of them has skipped.
-    pub forks: BTreeSet<TeamId>,
     /// The newest epoch that any of them has published and that the ring reaches. A view that has ended needs no ring.
     pub shown: Sealed,
     /// The teams that are reading changes which their feeds' rounds have left out. Each has a [`crate::backlog::Backlog`].
@@ -230,7 +228,6 @@ impl Channel {
         memory: &Memory,
     ) -> Channel {
         let state = State {
-            forks: route.forks().collect(),
             route,
             shown: shown.clone(),
             catching_up: Vec::new(),
@@ -331,12 +328,14 @@ impl State {
 
     /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.
     /// A live query's delta can't be deferred, so several of them may have to overdraw together for one who is behind.
+    /// It `is_indivisible` if forks have skipped all epochs within it.
     pub fn make_room(
         &mut self,
         memory: &Memory,
         (after, upto): Span,
         filter: &Filter,
         is_live: bool,
+        is_indivisible: bool,
     ) -> Result<(), Shortage> {
         if self.usual.as_ref().is_some_and(|usual| usual.asked == (after, upto) && filter.columns.is_empty()) {
             return Ok(());
@@ -347,20 +346,22 @@ impl State {
         let budget = if is_behind { &memory.catching_up } else { &memory.main };
         let mut claim = budget.claim();
         let is_one_epoch = changes.len() == 1;
-        let is_fair_share = is_one_epoch || needed <= budget.capacity() / 4;
+        let is_indivisible = is_indivisible || is_one_epoch;
+        let is_fair_share = is_indivisible || needed <= budget.capacity() / 4;
         let mut is_lean = false;
         if !is_fair_share || claim.resize(needed).is_err() {
-            if !is_one_epoch {
+            if !is_indivisible {
                 return Err(Shortage::TooLarge(changes.clone().nth(changes.len() / 2 - 1).expect("it has two").0));
             }
             let bytes = needed / DELTA_FACTOR;
-            is_lean = bytes > memory.main.capacity() / LEAN_SHARE || is_live && is_behind;
+            is_lean = is_one_epoch && (bytes > memory.main.capacity() / LEAN_SHARE || is_live && is_behind);
             let needed = if is_lean { bytes } else { needed };
             // An epoch can't be divided. All who are up to date share its delta, and the others go one at a time.
             // A merge that has been made stays for as long as its readers hold it, and need not be kept for more.
             self.merges.retain(|merge| !merge.deltas.initialized());
             let has_to_queue = is_behind && budget.claimed() > 0;
-            if has_to_queue && is_live && memory.can_overdraw_by(needed + OVERDRAFT_FOR_DELTAS_BYTES) {
+            let is_undeferrable = is_live || !is_one_epoch;
+            if has_to_queue && is_undeferrable && memory.can_overdraw_by(needed + OVERDRAFT_FOR_DELTAS_BYTES) {
                 claim = memory.main.claim();
             } else if has_to_queue || !memory.can_overdraw_by(needed) {
                 memory.main.report_shortage();
@@ -387,6 +388,7 @@ impl State {
 
     /// The changes of `after + 1 ..= upto`, which the ring must hold, or `None` if there are none.
     pub fn take(&mut self, shape: &Arc<Shape>, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Found> {
+        assert!(!self.ring.is_skipped(after) && !self.ring.is_skipped(upto), "a fork has skipped {after} or {upto}");
         let usual = self.usual.as_mut().filter(|_| filter.columns.is_empty());
         if let Some(usual) = usual.as_ref().filter(|usual| usual.asked == (after, upto)) {
             return usual.delta.clone().map(Found::Ready);

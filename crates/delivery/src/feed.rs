@@ -25,8 +25,9 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::backlog::Backlog;
+use crate::changes::Runs;
 use crate::channel::{Channel, Shape, State};
-use crate::ring::Run;
+use crate::readable::Skips;
 use crate::{Route, Shared, Version, changes, lock};
 
 /// Bounds the size of a round's answers when the gateway is behind.
@@ -137,7 +138,6 @@ impl Shared {
             } else if route != Route::of(&watched.routed_by.catalog, source) {
                 self.note_use_of_teams(&route);
                 self.note_use_of_teams(&state.route);
-                state.forks.extend(route.forks());
                 state.route = route;
                 self.recall.reroute();
             }
@@ -166,7 +166,6 @@ impl Shared {
     }
 
     fn note_use_of_teams(&self, route: &Route) {
-        self.has_forks.fetch_or(route.forks().next().is_some(), std::sync::atomic::Ordering::Relaxed);
         if !route.is_default_team() {
             self.visible.send_if_modified(|visible| !std::mem::replace(&mut visible.uses_teams, true));
         }
@@ -179,7 +178,7 @@ struct Round<'a> {
     after: Epoch,
     sealed: Sealed,
     asked: ViewSet,
-    runs: BTreeMap<ViewId, Run>,
+    runs: Runs,
     /// For the views that fall behind in this round.
     backlogs: Vec<Backlog>,
 }
@@ -271,7 +270,9 @@ async fn next_round<'a>(
             let sealed = uplink.until(|cluster| cluster.at_or_after(*done)).await;
             let after = Epoch(sealed.epoch.0 - 1);
             (_, *done) = changes::ask(uplink, ViewSet::default(), after, sealed.epoch, 0).await;
-            Round { team, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new(), backlogs: Vec::new() }
+            let skips = Skips::of(&uplink.cluster(), team, after, sealed.epoch);
+            let runs = Runs { team: team.clone(), skips, by_view: BTreeMap::new() };
+            Round { team, after, sealed, asked: ViewSet::default(), runs, backlogs: Vec::new() }
         }
     })
 }
@@ -359,11 +360,11 @@ fn extend_ring(
         // A team that is still building a view which others have served all along has nothing to show of it.
         let takes_part = server.since == channel.created || server.since <= round.sealed.ready_in(round.team);
         if takes_part && state.ring.head() < upto {
-            state.ring.skip_to(upto);
+            state.ring.skip_to(upto, &round.runs.skips);
         }
         return Ok(());
     }
-    let mut run = round.runs.remove(&channel.id).unwrap_or_default();
+    let mut run = round.runs.take(channel.id);
     if let Some(failure) = run.failure.take() {
         shared.drop_server(state, round.team, failure);
         return Ok(());
@@ -375,7 +376,7 @@ fn extend_ring(
         return Ok(());
     }
     if state.ring.head() < after {
-        state.ring.skip_to(after);
+        state.ring.skip_to(after, &run.skips);
     }
     let agrees = state.ring.agrees_with(&run, after, upto);
     if state.ring.head() < upto {

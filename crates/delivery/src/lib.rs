@@ -30,6 +30,7 @@ mod message;
 mod origin;
 mod pacer;
 mod polls;
+mod readable;
 mod recall;
 mod relay;
 mod ring;
@@ -56,6 +57,7 @@ pub use deferred::Deferred;
 pub use delta::{Delta, DeltaRows};
 pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, SUBQUERY_PREFIX, UnfitQuery};
 pub use message::{Body, InError, Json, Message, Reason};
+pub use readable::Unreadable;
 pub use relay::CutShort;
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
@@ -79,8 +81,6 @@ struct Shared {
     nothing: Sealed,
     pacer: pacer::Pacer,
     subscribers: AtomicUsize,
-    /// Whether any watched view has ever been in a fork.
-    has_forks: std::sync::atomic::AtomicBool,
     memory: channel::Memory,
 }
 
@@ -105,7 +105,6 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         nothing,
         pacer: pacer::Pacer::default(),
         subscribers: AtomicUsize::new(0),
-        has_forks: false.into(),
         memory: channel::Memory { catching_up: Budget::new(memory.capacity() / 4), main: memory },
     });
     let delivery = Delivery(shared.clone());

@@ -26,6 +26,8 @@ pub(crate) struct Origin {
     relations: Vec<(String, Relation, Usage)>,
     /// The newest version in which one of them was defined. It can't be followed from an epoch before that.
     pub defined_in: CatalogVersion,
+    /// As [`crate::Route::complete_from`].
+    pub complete_from: Epoch,
     /// None of them has changed up to this version.
     pub checked: CatalogVersion,
     /// The views that have no policy, but are computed from rows that one hides from her. Their errors may quote those
@@ -101,6 +103,7 @@ impl Origin {
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
         let mut origin = Origin {
+            complete_from: interest.planner.as_ref().map_or(Epoch(0), |planner| planner.complete_from()),
             interest,
             relations,
             defined_in,

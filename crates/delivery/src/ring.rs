@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, vec_deque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_protocol::Epoch;
 use freshet_protocol::results::{Failure, ViewError};
+use freshet_protocol::{Epoch, TeamId};
 use freshet_rows::{Changes, key_hash};
+
+use crate::readable::Skips;
 
 /// What the workers said of one view, for a range of epochs.
 #[derive(Debug, Default)]
@@ -25,6 +27,8 @@ pub(crate) struct Run {
     pub failure: Option<Failure>,
     /// The changes were too large for the workers' answers. `changes` is empty, and they must be read in pages.
     pub is_left_out: bool,
+    /// Of the team that gave the changes.
+    pub skips: Skips,
 }
 
 /// From each of these epochs on, a view is in this error, or in none.
@@ -55,6 +59,7 @@ pub(crate) struct Ring {
     unheld: BTreeSet<Epoch>,
     bytes: usize,
     errors: Errors,
+    skips: Skips,
     /// No reader can start from an epoch before this one.
     oldest: Epoch,
     end: Option<End>,
@@ -72,6 +77,7 @@ impl Ring {
             unheld: BTreeSet::new(),
             bytes: 0,
             errors: Errors::new(),
+            skips: Skips::default(),
             oldest: Epoch(0),
             end: None,
             errors_are_barriers: false,
@@ -100,6 +106,16 @@ impl Ring {
             after if after >= self.oldest => Coverage::Missing,
             _ => Coverage::Lost,
         }
+    }
+
+    /// The fork whose changes the ring has, if that has skipped this epoch. It knows that from its floor to its head.
+    pub fn skipped_by(&self, epoch: Epoch) -> Option<&TeamId> {
+        self.skips.at(epoch).filter(|_| (self.floor..=self.head).contains(&epoch))
+    }
+
+    /// Whether its changes add up to no true rows at this epoch.
+    pub fn is_skipped(&self, epoch: Epoch) -> bool {
+        self.skipped_by(epoch).is_some()
     }
 
     /// The first epoch of `after + 1 ..= upto` whose changes only the workers have.
@@ -140,7 +156,7 @@ impl Ring {
     /// during an error is never shown to anybody, so it only makes errors barriers.
     pub fn agrees_with(&mut self, run: &Run, after: Epoch, upto: Epoch) -> bool {
         let (after, upto) = (after.max(self.floor), upto.min(self.head));
-        if after >= upto || self.first_unheld(after, upto).is_some() {
+        if after >= upto || self.first_unheld(after, upto).is_some() || !self.skips.agree(&run.skips, after, upto) {
             return true;
         }
         let is_in_error = run.errors.range(..=upto).next_back().is_some_and(|(_, error)| error.is_some());
@@ -160,9 +176,15 @@ impl Ring {
     }
 
     /// Adds those of the run's epochs that come after the head. It must leave no gap.
+    ///
+    /// If only one of the two has skipped the head, the run does not lead on from the ring's changes, which are given up.
     pub fn append(&mut self, mut run: Run, upto: Epoch) {
         assert!(!run.is_left_out, "a ring has all changes of its epochs");
         if self.note_failure(run.failure) {
+            if run.skips.at(self.head) != self.skips.at(self.head) {
+                self.skip_to(self.head, &run.skips);
+            }
+            self.skips = std::mem::take(&mut self.skips).joined(self.head, run.skips);
             run.changes.retain(|(epoch, _)| *epoch > self.head);
             self.bytes += run.changes.iter().map(|(_, rows)| rows.len()).sum::<usize>();
             self.changes.extend(run.changes);
@@ -187,11 +209,18 @@ impl Ring {
             .next_back()
     }
 
-    /// Moves the head without knowing what happened on the way, so that nothing before it can be kept.
-    pub fn skip_to(&mut self, head: Epoch) {
+    /// Moves the head without knowing what happened on the way, so that nothing before it can be kept. `skips` are those of
+    /// the team that is to go on from there.
+    pub fn skip_to(&mut self, head: Epoch, skips: &Skips) {
         if self.end.is_none() {
             *self = Ring { oldest: self.oldest, errors_are_barriers: self.errors_are_barriers, ..Ring::new(head) };
+            self.skips.push(head, skips.at(head).cloned());
         }
+    }
+
+    /// Whether changes of `after + 1 ..= upto` with these skips lead up to the ring's own, if they reach those at all.
+    pub fn can_prepend(&self, skips: &Skips, after: Epoch, upto: Epoch) -> bool {
+        !(after < self.floor && self.floor <= upto) || skips.at(self.floor) == self.skips.at(self.floor)
     }
 
     /// Adds `after + 1 ..= upto` below the floor, unless the floor has risen too far since they were asked for.
@@ -204,6 +233,7 @@ impl Ring {
             }
             self.unheld.extend(run.unheld.into_iter().filter(|epoch| *epoch <= self.floor));
             self.errors.extend(run.errors);
+            self.skips = run.skips.joined(self.floor, std::mem::take(&mut self.skips));
             self.floor = after;
         }
     }
@@ -223,6 +253,7 @@ impl Ring {
             self.floor = self.floor.max(epoch);
         }
         self.unheld.retain(|epoch| *epoch > self.floor);
+        self.skips.forget_before(self.floor);
         while self.errors.keys().nth(1).is_some_and(|second| *second <= self.floor) {
             self.errors.pop_first();
         }
@@ -319,6 +350,25 @@ mod tests {
         assert_eq!((ring.coverage(Epoch(5)), held(&ring)), (Coverage::Held, vec![6, 8, 10, 11, 13]));
         ring.lose(Epoch(3));
         assert_eq!((ring.coverage(Epoch(3)), ring.coverage(Epoch(4))), (Coverage::Lost, Coverage::Missing));
+    }
+
+    #[test]
+    fn two_teams_changes_never_meet_at_an_epoch_that_one_has_skipped() {
+        // The fork has computed the epochs 9 to 12 as one.
+        let of_fork = || {
+            let mut run = run(&[9], None);
+            run.skips.push(Epoch(9), Some(TeamId::default().fork(freshet_protocol::Generation(2))));
+            run.skips.push(Epoch(12), None);
+            run
+        };
+        let mut ring = Ring::new(Epoch(10));
+        assert!(!ring.can_prepend(&of_fork().skips, Epoch(8), Epoch(12)));
+        ring.prepend(run(&[9, 10], None), Epoch(8), Epoch(10));
+        ring.append(of_fork(), Epoch(12));
+        assert_eq!((ring.floor(), [10, 11, 12].map(|it| ring.is_skipped(Epoch(it)))), (Epoch(10), [true, true, false]));
+        assert!(!ring.can_prepend(&Skips::default(), Epoch(8), Epoch(10)));
+        ring.prepend(of_fork(), Epoch(8), Epoch(12));
+        assert_eq!((held(&ring), [8, 9].map(|it| ring.is_skipped(Epoch(it)))), (vec![9], [false, true]));
     }
 
     #[test]

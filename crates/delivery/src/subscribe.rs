@@ -70,9 +70,6 @@ impl Refusal {
     }
 }
 
-/// One who resumes waits only this long to learn whether the catalog is the newest, so that polls go on without a leader.
-const RESUMING_CHECK_MAX: Duration = Duration::from_millis(50);
-
 /// What the names in a request stand for.
 pub(crate) enum Resolved {
     Following(Box<[Followed]>, Box<Origin>),
@@ -86,33 +83,14 @@ impl Delivery {
         interest.views.retain(|name| named.insert(name.clone()));
         interest.after = interest.after.filter(|after| *after > PublicEpoch(0));
 
-        // The client may know more than we do yet: a new name, or an epoch by which an old name has a new meaning.
-        let informed = interest.after.is_none_or(|after| self.0.uplink.cluster().has_reached(after));
-        // She may also have just given a name a new meaning, through another gateway.
-        let mut version = match interest.after {
-            Some(_) => {
-                self.catalogs().confirm_within(RESUMING_CHECK_MAX).await;
-                self.catalogs().newest().await?
-            }
-            None => self.catalogs().confirmed().await?,
-        };
-        if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {
-            version = self.catalogs().certain().await?;
-        }
+        // The client may have just changed a name or a right through another gateway, or know a later epoch.
+        let version = self.catalogs().confirmed().await?;
         let held = interest.after.map(|after| {
             let cluster = self.0.uplink.cluster();
             cluster.numbering.held_epoch(after, cluster.sealed_epoch().unwrap_or_default())
         });
         let after = held.map(|(Ok(epoch) | Err(epoch))| epoch);
-        let mut resolved = self.0.resolve(interest.clone(), after, &version, false).await;
-        if let Err(Refusal::Query { may_pass: false, .. } | Refusal::NoSuchRelation { .. }) = resolved {
-            // What looks wrong in a query may be so only in a catalog that is no longer the newest.
-            let newer = self.catalogs().confirmed().await?;
-            if newer.catalog.version > version.catalog.version {
-                resolved = self.0.resolve(interest.clone(), after, &newer, false).await;
-            }
-        }
-        Ok(match resolved? {
+        Ok(match self.0.resolve(interest.clone(), after, &version, false).await? {
             Resolved::Following(followed, origin) => {
                 let mut subscription = Subscription::new(self.0.clone(), followed, Some(origin), after, interest.every);
                 if let (Some(lost), Some(Err(before_gap))) = (interest.after, held) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, ViewError};
-use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
+use freshet_protocol::{Epoch, Name, PublicEpoch};
 use freshet_uplink::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -332,7 +332,7 @@ impl Subscription {
         self.say(self.epoch().unwrap_or_default(), Body::End(reason), &self.shown())
     }
 
-    /// The newest epoch that all its views have come to.
+    /// The newest epoch that all its views have come to, and that no fork of theirs has skipped.
     fn shown(&self) -> Sealed {
         let (default, foremost) = {
             let visible = self.shared.visible.borrow();
@@ -346,12 +346,13 @@ impl Subscription {
             )
         };
         // A view that has ended keeps the pace of any team, so that its subscribers come to its end.
-        let subqueries = self.origin.iter().flat_map(|origin| &origin.subqueries);
-        let each = self.followed.iter().chain(subqueries).map(|followed| {
+        let each = self.all_followed().map(|followed| {
             let state = followed.channel.state();
             if state.ring.end().is_some() { foremost.clone() } else { state.shown.clone() }
         });
-        each.min_by_key(|shown| shown.epoch).unwrap_or(default)
+        let hindmost = each.min_by_key(|shown| shown.epoch).unwrap_or(default);
+        let earlier = self.first_unskipped((0..=hindmost.epoch.0).rev()).filter(|epoch| *epoch < hindmost.epoch);
+        earlier.and_then(|epoch| self.shared.uplink.cluster().at_or_before(epoch)).unwrap_or(hindmost)
     }
 
     /// For its turn, or for a recall if that comes first.
@@ -455,23 +456,29 @@ impl Subscription {
         }
     }
 
-    /// Whether all that it reads was built, and defined as it is now, at an epoch.
-    fn exists_at(&self, sealed: &Sealed) -> bool {
-        let defined_in = self.origin.as_ref().map_or(CatalogVersion(0), |origin| origin.defined_in);
-        // The view may have moved since, so the teams that built it need not be on its route.
-        let is_built = |it: &Channel| sealed.has_built(it.created) || it.state().route.is_built_at(sealed);
-        sealed.catalog.version >= defined_in && self.followed.iter().all(|followed| is_built(&followed.channel))
+    /// Whether all that it follows can be read at an epoch, and was then defined as it is now.
+    fn is_readable_at(&self, at: &Sealed) -> bool {
+        let (defined_in, complete_from) =
+            self.origin.as_ref().map(|it| (it.defined_in, it.complete_from)).unwrap_or_default();
+        let is_readable = |followed: &Followed| followed.channel.state().readable_at(at, complete_from).is_ok();
+        at.catalog.version >= defined_in && self.followed.iter().all(is_readable)
     }
 
-    /// Whether a fork may have skipped an epoch, so that one of its views has no rows for it.
-    fn is_skipped(&self, epoch: Epoch) -> bool {
-        let of_view = |followed: &Followed| followed.channel.state().forks.clone();
-        let may_have_forks = self.shared.has_forks.load(Relaxed);
-        may_have_forks
-            && self.followed.iter().flat_map(of_view).any(|fork| {
-                let sealed = self.shared.uplink.cluster().at_or_before(epoch);
-                sealed.is_none_or(|sealed| sealed.epoch != epoch || sealed.skipped_by.contains(&fork))
-            })
+    /// Its views and queries, and the subqueries of her policies.
+    fn all_followed(&self) -> impl Iterator<Item = &Followed> {
+        self.followed.iter().chain(self.origin.iter().flat_map(|origin| &origin.subqueries))
+    }
+
+    /// The first of these epochs that none of its rings knows to be skipped.
+    fn first_unskipped(&self, epochs: impl Iterator<Item = u64>) -> Option<Epoch> {
+        let channels =
+            || self.all_followed().flat_map(|it| it.live.iter().map(|live| &live.output).chain([&it.channel]));
+        // Mostly the next epoch is in the same run of the same fork.
+        let mut suspect = None;
+        epochs.map(Epoch).find(|epoch| {
+            suspect = suspect.into_iter().chain(channels()).find(|channel| channel.state().ring.is_skipped(*epoch));
+            suspect.is_none()
+        })
     }
 
     /// Its queries and filtered views that are in error because they do not fit their relations.
@@ -495,8 +502,10 @@ impl Subscription {
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
                 let sealed = self.shared.uplink.cluster().at_or_before(epoch);
-                let built = sealed.is_some_and(|sealed| self.exists_at(&sealed));
-                self.position = if built { Position::Resumed(epoch) } else { Position::Stranded(epoch) };
+                // Nor is it known at which moment of a rest she has read a query over `now()`.
+                let follows_time = self.all_followed().flat_map(|it| &it.live).any(|live| live.follows_time());
+                let is_known = sealed.is_some_and(|at| self.is_readable_at(&at) && !(at.may_rest && follows_time));
+                self.position = if is_known { Position::Resumed(epoch) } else { Position::Stranded(epoch) };
                 Step::Again
             }
             Position::Dropped(last) => Step::Say(last, Body::End(Reason::ViewDropped)),

@@ -64,7 +64,12 @@ impl Visible {
 
 /// The teams that a view or table can be read from. There is at least one.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Route(Arc<[Server]>);
+pub struct Route {
+    pub(crate) servers: Arc<[Server]>,
+    /// The version whose build gave birth to the view.
+    pub(crate) created: CatalogVersion,
+    pub(crate) complete_from: Epoch,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Server {
@@ -73,64 +78,57 @@ pub(crate) struct Server {
     pub since: CatalogVersion,
 }
 
-impl Server {
-    fn is_built_at(&self, sealed: &Sealed) -> bool {
-        self.since <= sealed.ready_in(&self.team) && !sealed.skipped_by.contains(&self.team)
-    }
-}
-
 impl Route {
     /// For tables, for views that are gone, and for statements that read nothing.
     pub fn default_team() -> Route {
-        Route([Server { team: TeamId::default(), since: CatalogVersion(0) }].into())
+        let servers = [Server { team: TeamId::default(), since: CatalogVersion(0) }].into();
+        Route { servers, created: CatalogVersion(0), complete_from: Epoch(0) }
     }
 
     pub fn of(catalog: &Catalog, source: Source) -> Route {
-        let replicas = if let Source::View(view) = source { catalog.serving_replicas(view) } else { Vec::new() };
+        let Source::View(view) = source else { return Route::default_team() };
+        let replicas = catalog.serving_replicas(view);
         if replicas.is_empty() {
             return Route::default_team();
         }
-        Route(replicas.into_iter().map(|replica| Server { team: replica.team, since: replica.since }).collect())
+        let servers = replicas.into_iter().map(|replica| Server { team: replica.team, since: replica.since }).collect();
+        Route { servers, created: catalog.views[&view].created, complete_from: Epoch(0) }
+    }
+
+    /// For a reader of tables or columns that have had their copies from their sources only since this epoch.
+    #[must_use]
+    pub fn complete_from(self, complete_from: Epoch) -> Route {
+        Route { complete_from, ..self }
     }
 
     /// In order of their names.
     pub fn teams(&self) -> impl Iterator<Item = TeamId> {
-        self.0.iter().map(|server| server.team.clone())
-    }
-
-    pub(crate) fn forks(&self) -> impl Iterator<Item = TeamId> {
-        self.teams().filter(TeamId::is_fork)
+        self.servers.iter().map(|server| server.team.clone())
     }
 
     pub(crate) fn server(&self, team: &TeamId) -> Option<&Server> {
-        self.0.iter().find(|server| server.team == *team)
+        self.servers.iter().find(|server| server.team == *team)
     }
 
     pub(crate) fn is_default_team(&self) -> bool {
-        self.0.iter().all(|server| server.team.is_default())
+        self.servers.iter().all(|server| server.team.is_default())
     }
 
     /// `None` if that was the only team.
     pub(crate) fn without(&self, team: &TeamId) -> Option<Route> {
-        let others: Arc<[Server]> = self.0.iter().filter(|server| server.team != *team).cloned().collect();
-        (!others.is_empty()).then_some(Route(others))
+        let others: Arc<[Server]> = self.servers.iter().filter(|server| server.team != *team).cloned().collect();
+        (!others.is_empty()).then_some(Route { servers: others, ..*self })
     }
 
-    /// The newest published epoch at which one of the teams has the view whole.
+    /// The newest epoch that one of the teams has published, and can be read at.
     pub(crate) fn readable(&self, visible: &Visible) -> Option<Sealed> {
-        let readable = |server: &Server| visible.of(&server.team).filter(|sealed| server.is_built_at(sealed));
-        self.0.iter().filter_map(readable).max_by_key(|sealed| sealed.epoch)
+        let readable = |team: TeamId| visible.of(&team).filter(|at| self.readable_in(at, |it| *it == team).is_ok());
+        self.teams().filter_map(readable).max_by_key(|sealed| sealed.epoch)
     }
 
-    /// Whether one of the teams has the view whole at this epoch.
-    pub fn is_built_at(&self, sealed: &Sealed) -> bool {
-        self.0.iter().any(|server| server.is_built_at(sealed))
-    }
-
-    /// The same, but the team must also have published the epoch.
-    pub(crate) fn is_readable_at(&self, sealed: &Sealed, visible: &Visible) -> bool {
-        let has_published = |server: &Server| visible.of(&server.team).is_some_and(|it| it.epoch >= sealed.epoch);
-        self.0.iter().any(|server| server.is_built_at(sealed) && has_published(server))
+    /// As [`Route::readable_at`], but the team must also have published the epoch.
+    pub(crate) fn is_published_at(&self, sealed: &Sealed, visible: &Visible) -> bool {
+        self.readable_in(sealed, |team| visible.of(team).is_some_and(|it| it.epoch >= sealed.epoch)).is_ok()
     }
 }
 
@@ -161,7 +159,7 @@ impl Shared {
         let common = |visible: &Visible| {
             let each: Vec<Sealed> = routes.iter().map(|route| route.readable(visible)).collect::<Option<_>>()?;
             let hindmost = each.into_iter().min_by_key(|sealed| sealed.epoch).or(visible.of(&DEFAULT_TEAM))?;
-            let has_all = |route: &Route| route.is_readable_at(&hindmost, visible);
+            let has_all = |route: &Route| route.is_published_at(&hindmost, visible);
             (hindmost.epoch >= least && routes.iter().all(has_all)).then_some(hindmost)
         };
         self.until(common).await
@@ -184,6 +182,7 @@ pub(crate) async fn run_feeds(shared: &Shared) {
             biased;
             Some(closed) = feeds.next() => {
                 fed.remove(&closed);
+                shared.recall.forget(&closed);
                 shared.visible.send_modify(|visible| {
                     visible.others.remove(&closed);
                 });

@@ -1,11 +1,12 @@
 //! Plans a subscriber's live queries for delivery, with her rights and her row filters.
 
 use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use freshet_delivery::{
-    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Route, SUBQUERY_PREFIX, Subscription,
-    UnfitQuery, Version,
+    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, SUBQUERY_PREFIX, Subscription, UnfitQuery,
+    Version,
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
@@ -17,7 +18,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use crate::access::PolicyInputs;
-use crate::sql::{members, patiently, sources};
+use crate::sql::members;
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Of one subscription.
@@ -42,6 +43,8 @@ struct Subscriber {
     queries: Arc<[LiveSql]>,
     /// What the subqueries of her policies have last given.
     members: Mutex<Option<Arc<Members>>>,
+    /// From this epoch on, all that has been planned for her has had its copies.
+    complete_from: AtomicU64,
 }
 
 impl fmt::Debug for Subscriber {
@@ -69,6 +72,7 @@ impl Gateway {
             grant: grant.clone(),
             queries: queries.into(),
             members: Mutex::default(),
+            complete_from: AtomicU64::default(),
         };
         interest.planner = Some(Arc::new(subscriber));
         Ok(self.delivery.subscribe(interest).await?)
@@ -105,10 +109,7 @@ impl Subscriber {
     async fn check_copied(&self, catalog: &Catalog, plan: &Plan) -> Result<()> {
         let copied = self.gateway.columns_copied_by(catalog, plan).await;
         let copied = copied.map_err(|error| Error { kind: Kind::Unavailable, ..error })?;
-        if copied > Epoch(0) {
-            let routes = Vec::from_iter(sources(plan).into_iter().map(|(source, _)| Route::of(catalog, source)));
-            patiently("the copy of a new column", self.gateway.delivery.until_readable(&routes, copied)).await?;
-        }
+        self.complete_from.fetch_max(copied.0, Relaxed);
         Ok(())
     }
 }
@@ -125,6 +126,10 @@ impl Planner for Subscriber {
     fn set_members(&self, members: Members) -> bool {
         let members = Arc::new(members);
         self.members.lock().expect("its holders do not panic").replace(members.clone()) != Some(members)
+    }
+
+    fn complete_from(&self) -> Epoch {
+        Epoch(self.complete_from.load(Relaxed))
     }
 
     fn plan(

@@ -42,7 +42,9 @@ pub fn complete_catalog(catalog: Catalog) -> Result<Catalog> {
 }
 
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
-    let tree = Tree::of(old);
+    let mut tree = Tree::of(old);
+    tree.edit("Work", |work| work.add("may_rest", true))?;
+    tree.edit("Sealed", |sealed| sealed.add("may_rest", true))?;
     tree.into_type()
 }
 

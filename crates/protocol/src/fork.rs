@@ -50,7 +50,15 @@ pub struct Skippers {
 
 impl Skippers {
     pub fn contains(&self, team: &TeamId) -> bool {
-        let follows_parent = |(parent, generation)| generation > self.adopted && self.contains(&parent);
-        !self.forks.is_empty() && (self.forks.contains(team) || team.forked_from().is_some_and(follows_parent))
+        !self.forks.is_empty() && self.decider(team).is_some()
+    }
+
+    /// If a team skips the epoch, the fork for which that was decided: itself, or one that it descends from.
+    pub fn decider(&self, team: &TeamId) -> Option<TeamId> {
+        if self.forks.contains(team) {
+            return Some(team.clone());
+        }
+        let (parent, _) = team.forked_from().filter(|(_, generation)| *generation > self.adopted)?;
+        self.decider(&parent)
     }
 }

@@ -427,6 +427,8 @@ pub struct Sealed {
     pub building: BTreeMap<TeamId, CatalogVersion>,
     /// The [forks](crate::fork) whose views must not be shown at this epoch.
     pub skipped_by: crate::fork::Skippers,
+    /// Whether the cluster may rest after it. Only then can queries at this epoch have a later `now()` than its time.
+    pub may_rest: bool,
 }
 
 impl Sealed {

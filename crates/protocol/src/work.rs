@@ -119,6 +119,8 @@ pub struct Work {
     pub table_rows: Vec<(TableId, u64)>,
     /// The [forks](crate::fork) that skip it.
     pub skipped_by: crate::fork::Skippers,
+    /// As [`Sealed::may_rest`](crate::gateway::Sealed::may_rest).
+    pub may_rest: bool,
     /// If its rows are costly: how few of them are worth a reader of their own. It is only for the coordinator.
     pub reader_rows: Option<u16>,
     /// No worker has any input in this epoch.

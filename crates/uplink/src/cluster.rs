@@ -62,6 +62,11 @@ impl Cluster {
         self.rest.filter(|(epoch, _)| *epoch == sealed.epoch).map_or(sealed.time, |(_, until)| until.max(sealed.time))
     }
 
+    /// Whether the last rest that this gateway has heard of came after this epoch.
+    pub fn has_rested_after(&self, epoch: Epoch) -> bool {
+        self.rest.is_some_and(|(rested, _)| rested == epoch)
+    }
+
     /// The newest epoch, if the cluster has rested since.
     pub(crate) fn resting_at(&self) -> Option<Epoch> {
         self.rest.map(|(epoch, _)| epoch).filter(|epoch| Some(*epoch) == self.sealed_epoch())
@@ -112,6 +117,11 @@ impl Cluster {
     /// That epoch, or the nearest later one that is known.
     pub fn at_or_after(&self, epoch: Epoch) -> Option<Sealed> {
         self.sealed.range(epoch..).next().map(|(_, sealed)| sealed.clone())
+    }
+
+    /// Whether the team is known to have skipped this epoch.
+    pub(crate) fn has_skipped(&self, team: &TeamId, epoch: Epoch) -> bool {
+        self.sealed.get(&epoch).is_some_and(|sealed| sealed.skipped_by.contains(team))
     }
 
     /// Whether an epoch's changes are at least this old, in the way that workers count it. No clock of ours enters into it.

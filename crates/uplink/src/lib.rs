@@ -30,7 +30,7 @@ use freshet_protocol::gateway::{
     Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, Retained, RunnerId, Sealed,
     TableRules, TeamRules, Ticket, Verdict, Write, WriterId,
 };
-use freshet_protocol::results::{Answer, Question, Shortfall, Source};
+use freshet_protocol::results::{Answer, Question, Reply, Shortfall, Source};
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{
     CatalogVersion, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, TeamId, Timestamp, Vnode,
@@ -311,10 +311,9 @@ impl Uplink {
         self.cluster().resting_at().map(Epoch::next)
     }
 
-    /// An epoch with all statements' writes up to the last [`Uplink::sync`], and how long ago it was sealed.
-    pub fn last_statement(&self) -> Option<(Epoch, Duration)> {
-        let sealed = self.cluster().at_or_after(Epoch(self.last_statement.load(SeqCst)))?;
-        Some((sealed.epoch, self.now().since(sealed.time)))
+    /// An epoch with all statements' writes up to the last [`Uplink::sync`].
+    pub fn last_statement(&self) -> Epoch {
+        Epoch(self.last_statement.load(SeqCst))
     }
 
     /// Waits for a lock. Call [`Uplink::unlock`] afterwards, whatever the outcome.
@@ -353,20 +352,31 @@ impl Uplink {
 
     /// Asks every worker of a team, for as long as it takes, through any fault. No answer is `Superseded`.
     ///
-    /// Of several teams, the first whose answers lack nothing counts, or else the one that falls least short.
+    /// Of several teams, the first whose answers lack nothing counts, or else the one that falls least short. No fork is
+    /// asked for rows at an epoch that it has skipped. If that leaves no team, the answer is `TooOld`.
     pub async fn ask(&self, question: Question) -> Answers {
+        self.ask_whoever(question).await.1
+    }
+
+    /// As [`Uplink::ask`], and also gives the team that has answered.
+    pub async fn ask_whoever(&self, question: Question) -> (TeamId, Answers) {
         self.ask_audience(question, Audience::Everyone).await
     }
 
     /// As [`Uplink::ask`], but it may leave out the workers that own none of these vnodes.
     pub async fn ask_owners(&self, vnodes: Arc<[Vnode]>, question: Question) -> Answers {
         assert!(!vnodes.is_empty(), "a question needs somebody to answer it");
-        self.ask_audience(question, Audience::OwnersOf(vnodes)).await
+        self.ask_audience(question, Audience::OwnersOf(vnodes)).await.1
     }
 
-    async fn ask_audience(&self, question: Question, audience: Audience) -> Answers {
-        let ask = |team| self.ask_twins(team, &question, &audience);
-        let mut asked: FuturesUnordered<_> = self.teams.iter().map(ask).collect();
+    async fn ask_audience(&self, question: Question, audience: Audience) -> (TeamId, Answers) {
+        let is_for_rows =
+            matches!(question, Question::Contents { .. } | Question::SmallViews { .. } | Question::Lookups { .. });
+        let has_answer = |team: &&TeamId| !(is_for_rows && self.cluster().has_skipped(team, question.epoch()));
+        let (question, audience, mut asked) = (&question, &audience, FuturesUnordered::new());
+        for team in self.teams.iter().filter(has_answer) {
+            asked.push(async move { (team.clone(), self.ask_twins(team, question, audience).await) });
+        }
         let mut lacking = Vec::new();
         loop {
             // The caller can do without what is too old, so that is not worth waiting for a team that may be dead.
@@ -375,13 +385,17 @@ impl Uplink {
                 true => timeout(TOO_OLD_WAIT_MAX, asked.next()).await.ok().flatten(),
                 false => asked.next().await,
             };
-            let Some(answers) = next else { break };
+            let Some((team, answers)) = next else { break };
             match answers.shortfall() {
-                Shortfall::Nothing => return answers,
-                shortfall => lacking.push((shortfall, answers)),
+                Shortfall::Nothing => return (team, answers),
+                shortfall => lacking.push((shortfall, (team, answers))),
             }
         }
-        lacking.into_iter().min_by_key(|(shortfall, _)| *shortfall).expect("a pool was asked").1
+        let best = lacking.into_iter().min_by_key(|(shortfall, _)| *shortfall);
+        best.map(|(_, answered)| answered).unwrap_or_else(|| {
+            let answers = vec![Answer { id: 0, done: question.epoch(), reply: Reply::TooOld }];
+            (self.teams[0].clone(), Answers { generation: Generation(0), answers })
+        })
     }
 
     /// The answers of whichever of a team's twins gives them first.

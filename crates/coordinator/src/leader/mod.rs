@@ -324,7 +324,8 @@ impl Leader {
             .and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
         if let Some(seal) = &mut seal {
             let skipping = self.ledger.skipping_forks(seal, |fork| self.crews[fork.id].furthest);
-            std::sync::Arc::make_mut(&mut seal.work).skipped_by = skipping;
+            let work = std::sync::Arc::make_mut(&mut seal.work);
+            (work.skipped_by, work.may_rest) = (skipping, self.is_undisturbed(now));
             self.timekeeper.unrecorded_leap = Duration::ZERO;
         }
         records.extend(self.steer_crews(now, seal.as_ref()));

@@ -65,9 +65,13 @@ impl Leader {
         self.rest.is_resting && self.sealer.is_idle()
     }
 
+    pub(super) fn is_undisturbed(&self, now: Instant) -> bool {
+        now >= self.rest.disturbed + self.config.rest_after
+    }
+
     /// Decides whether to rest until the next bulletin, and tells the other nodes if so.
     pub(super) fn review_rest(&mut self, now: Instant) {
-        if now < self.rest.disturbed + self.config.rest_after {
+        if !self.is_undisturbed(now) {
             return;
         }
         let sealed = self.ledger.sealed();
@@ -75,7 +79,7 @@ impl Leader {
         let Some(time) = time.filter(|time| self.is_at_ease(now) && !self.ledger.has_expiry_by(*time)) else {
             return self.rest.disturb(now);
         };
-        self.rest.is_resting = time.since(sealed.time) < self.config.rest_after * UPKEEP_FACTOR;
+        self.rest.is_resting = sealed.may_rest && time.since(sealed.time) < self.config.rest_after * UPKEEP_FACTOR;
         if self.is_resting() {
             self.notify_all(&Notice::Resting(sealed.epoch, time - (now - self.rest.unrivalled)));
             let pulse = |peer: &Peer| (peer.clone(), Message::Resting(self.ledger.next_entry));

@@ -344,6 +344,7 @@ impl Ledger {
             catalog: work.catalog,
             building,
             skipped_by: work.skipped_by.clone(),
+            may_rest: work.may_rest,
         }
     }
 }

@@ -324,6 +324,7 @@ impl Sealer {
             inputs: intake.inputs,
             table_rows: Vec::new(),
             skipped_by: Default::default(),
+            may_rest: false,
             reader_rows: admission.reader_rows,
             build: None,
             built: catalog.version,

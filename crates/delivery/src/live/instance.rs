@@ -16,7 +16,7 @@ use bytes::Bytes;
 use freshet_limits::{Claim, supervise};
 use freshet_live::{Arrangement, Evaluator, Probe, Stall};
 use freshet_protocol::results::{Failure, OnError, ViewError};
-use freshet_protocol::{Epoch, Timestamp};
+use freshet_protocol::{Epoch, TeamId, Timestamp};
 use freshet_rows::Changes;
 use freshet_rows::lookup::{Collected, Collector, Lookup};
 use freshet_uplink::Unread;
@@ -62,6 +62,8 @@ pub(super) enum Halt {
 
 pub(super) struct Instance {
     pub epoch: Epoch,
+    /// The fork whose changes it has taken in, if that has skipped the epoch. Only the same fork's lead on from there.
+    skipped_by: Option<TeamId>,
     /// The source's error at that epoch, or else the query's own.
     pub error: Option<Arc<ViewError>>,
     /// `None` if it was loaded while its source was in error, and so has no rows.
@@ -85,11 +87,12 @@ struct SourceEpoch {
     deferred: Option<Deferred>,
     arrangement: Option<Arc<SharedArrangement>>,
     error: Option<Arc<ViewError>>,
+    skipped_by: Option<TeamId>,
 }
 
 impl SourceEpoch {
     fn of(epoch: Epoch, changes: Bytes) -> SourceEpoch {
-        SourceEpoch { epoch, changes, deferred: None, arrangement: None, error: None }
+        SourceEpoch { epoch, changes, deferred: None, arrangement: None, error: None, skipped_by: None }
     }
 }
 
@@ -104,6 +107,7 @@ impl Instance {
     pub async fn load(live: &LiveQuery, epoch: Epoch) -> Result<Instance, Halt> {
         let mut instance = Instance {
             epoch,
+            skipped_by: None,
             error: None,
             evaluator: None,
             own_error: None,
@@ -118,8 +122,13 @@ impl Instance {
             instance.memory.force(found.as_ref().map_or(0, |found| found.rows.as_bytes().len()));
             let has_bound = found.as_ref().is_ok_and(|found| found.bound.is_some());
             instance.probe = live.query.probe(has_bound).into();
-            let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
-            let Collected { mut rows, bound } = match (found, error_then) {
+            let (then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
+            // The rows that were read are true, so they can't be taken back by the changes of a fork that has skipped them.
+            if since.last().is_some_and(|read| read.skipped_by.is_some()) {
+                return Err(Halt::Lost);
+            }
+            instance.skipped_by = then.skipped_by;
+            let Collected { mut rows, bound } = match (found, then.error) {
                 (Err(error), _) if read_at == epoch => {
                     return Ok(Instance {
                         error: Some(live.shown(&error.into())),
@@ -167,14 +176,31 @@ impl Instance {
         }
     }
 
+    /// One that begins at its epoch.
+    pub fn empty_run(&self) -> Run {
+        let mut run = Run::default();
+        run.skips.push(self.epoch, self.skipped_by.clone());
+        run
+    }
+
     /// Returns the result's changes on the way, and their memory. It stops short once they have `bytes_max`. After an error
     /// the instance is of no use.
     pub async fn advance(&mut self, live: &LiveQuery, upto: Epoch, bytes_max: usize) -> Result<(Run, Claim), Halt> {
-        let (mut run, mut memory) = (Run::default(), live.shared.memory.main.claim());
+        let (mut run, mut memory) = (self.empty_run(), live.shared.memory.main.claim());
         while self.epoch < upto {
             let probe = self.probe.clone();
-            for source in live.source_epochs(self.epoch, upto, &probe).await?.1 {
+            let (own, later) = live.source_epochs(self.epoch, upto, &probe).await?;
+            if own.skipped_by != self.skipped_by {
+                return Err(Halt::Lost);
+            }
+            for source in later {
+                self.skipped_by = source.skipped_by.clone();
                 let changes = self.step(live, &source).await?;
+                // The step may have loaded it afresh, by another team's changes.
+                if self.skipped_by != source.skipped_by {
+                    return Err(Halt::Lost);
+                }
+                run.skips.push(source.epoch, source.skipped_by);
                 if !changes.is_empty() {
                     memory.force(memory.bytes() + changes.as_bytes().len());
                     run.changes.push((source.epoch, changes.into_bytes()));
@@ -561,13 +587,14 @@ impl LiveQuery {
         if self.identity.0.row_filter.is_some() { error.without_value().into() } else { error.clone() }
     }
 
-    /// The source's error at `after`, and its epochs from there up to `upto`. They are recalled if need be.
+    /// The source's epoch `after`, without its changes, and its epochs from there up to `upto`. They are recalled if need be.
     async fn source_epochs(
         &self,
         after: Epoch,
         upto: Epoch,
         probe: &Probe,
-    ) -> Result<(Option<Arc<ViewError>>, Vec<SourceEpoch>), Halt> {
+    ) -> Result<(SourceEpoch, Vec<SourceEpoch>), Halt> {
+        let first = SourceEpoch::of(after, Bytes::new());
         loop {
             let news = {
                 let state = &mut *self.source.state();
@@ -575,7 +602,7 @@ impl LiveQuery {
                     return Err(Halt::Ended(end.failure.clone()));
                 }
                 match state.ring.coverage(after) {
-                    _ if after == upto => return Ok((None, Vec::new())),
+                    _ if after == upto => return Ok((first, Vec::new())),
                     Coverage::Lost => return Err(Halt::Lost),
                     // The source has a backlog, so the workers have newer rows than its ring has changes.
                     _ if state.ring.head() < upto => Either::Left(self.shared.visible.subscribe()),
@@ -603,9 +630,12 @@ impl LiveQuery {
                                 deferred: deferred.remove(&epoch),
                                 arrangement,
                                 error: ring.error_at(epoch).map(|error| self.shown(error)),
+                                skipped_by: ring.skipped_by(epoch).cloned(),
                             }
                         });
-                        return Ok((ring.error_at(after).map(|error| self.shown(error)), epochs.collect()));
+                        let error = ring.error_at(after).map(|error| self.shown(error));
+                        let first = SourceEpoch { error, skipped_by: ring.skipped_by(after).cloned(), ..first };
+                        return Ok((first, epochs.collect()));
                     }
                 }
             };

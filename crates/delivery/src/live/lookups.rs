@@ -132,7 +132,7 @@ impl Shared {
         on_error: OnError,
     ) -> Option<(Epoch, Result<Collected, Unread>)> {
         let is_built = |path: &&crate::catalogs::AccessPath| {
-            path.stored_in == source || path.route.is_readable_at(&at, &self.visible.borrow())
+            path.stored_in == source || path.route.is_published_at(&at, &self.visible.borrow())
         };
         let built = version.access_paths(source).iter().filter(is_built);
         let usable = built.filter_map(|path| Some((path, visible.confine(lookup, &path.layout)?)));

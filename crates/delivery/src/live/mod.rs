@@ -75,6 +75,9 @@ pub trait Planner: Debug + Send + Sync {
         false
     }
 
+    /// As [`crate::Route::complete_from`], for all that was last planned.
+    fn complete_from(&self) -> Epoch;
+
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
     /// It is called again when a relation that she reads has been redefined. One who `resumes` may use the names that
     /// relations had before they were renamed.
@@ -361,6 +364,10 @@ impl LiveQuery {
         }
     }
 
+    pub fn follows_time(&self) -> bool {
+        self.query.follows_time
+    }
+
     pub fn definition(&self) -> &Definition {
         &self.identity.0
     }
@@ -387,7 +394,7 @@ impl LiveQuery {
             Need::Changes(after, upto) if ring.head() >= upto || ring.coverage(after) != Coverage::Held => false,
             Need::Changes(after, _) => {
                 let lead = || ring.between(after, ring.head()).map(|(_, rows)| rows.len()).sum::<usize>();
-                ring.head() <= after || lead() < self.lead_bytes_max()
+                ring.head() <= after || ring.is_skipped(ring.head()) || lead() < self.lead_bytes_max()
             }
         }
     }
@@ -484,7 +491,7 @@ impl LiveQuery {
         let instance = Instance::load(self, epoch).await?;
         let mut state = self.output.state();
         state.ring = Ring::new(epoch);
-        state.ring.append(Run { errors: [(epoch, instance.error.clone())].into(), ..Run::default() }, epoch);
+        state.ring.append(Run { errors: [(epoch, instance.error.clone())].into(), ..instance.empty_run() }, epoch);
         state.base = None;
         if wanted < epoch {
             state.ring.lose(wanted);
@@ -548,29 +555,31 @@ impl LiveQuery {
     async fn recompute_past(self: Arc<Self>, after: Epoch, upto: Epoch) {
         let recompute = async {
             let mut instance = Instance::load(&self, after).await?;
-            let mut past = Run { errors: [(after, instance.error.clone())].into(), ..Run::default() };
+            let mut past = Run { errors: [(after, instance.error.clone())].into(), ..instance.empty_run() };
             let mut memory = self.shared.memory.main.claim();
             while instance.epoch < upto {
                 if memory.bytes() > 0 && !self.until_room_for_past().await {
                     return Err(Halt::Lost);
                 }
+                let reached = instance.epoch;
                 let (run, claim) = instance.advance(&self, upto, self.lead_bytes_max()).await?;
                 memory.force(memory.bytes() + claim.bytes());
                 past.changes.extend(run.changes);
                 past.errors.extend(run.errors);
+                past.skips = past.skips.joined(reached, run.skips);
             }
             Ok((past, memory))
         };
         let outcome = recompute.await;
         let mut state = self.output.state();
         match outcome {
-            Ok((run, _memory)) => {
+            Ok((run, _memory)) if state.ring.can_prepend(&run.skips, after, upto) => {
                 state.ring.prepend(run, after, upto);
                 state.claim_ring();
                 state.spared_until = Instant::now() + SPARING;
             }
             Err(Halt::Abandoned) => {}
-            Err(_) => state.ring.lose(after),
+            Ok(_) | Err(_) => state.ring.lose(after),
         }
         state.changes_wanted = None;
         drop(state);

@@ -29,19 +29,22 @@ const PAGED_READS_MAX: usize = 16;
 struct Reader<'a> {
     shared: &'a Shared,
     recaller: &'a Recaller<'a>,
-    /// Holds a watched view at most once.
-    left_out: mpsc::UnboundedSender<Arc<Channel>>,
+    /// Holds a watched view at most once. It closes when the recaller's queue has run out.
+    left_out: mpsc::WeakUnboundedSender<Arc<Channel>>,
 }
 
 pub(super) async fn serve(recaller: &Recaller<'_>, queue: Queue) {
     let (left_out, mut large) = mpsc::unbounded_channel();
-    let reader = Reader { shared: recaller.shared, recaller, left_out };
+    let reader = Reader { shared: recaller.shared, recaller, left_out: left_out.downgrade() };
     let cut =
         |channels: Vec<Arc<Channel>>| channels.chunks(VIEWS_A_QUESTION_MAX).map(<[_]>::to_vec).collect::<Vec<_>>();
     let groups = rounds(queue).flat_map(move |channels| stream::iter(cut(channels))).boxed();
     let large = stream::poll_fn(|cx| large.poll_recv(cx));
     futures::join!(
-        groups.for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |channels| reader.read(channels, true)).boxed(),
+        groups
+            .for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |channels| reader.read(channels, true))
+            .map(|()| drop(left_out))
+            .boxed(),
         large.for_each_concurrent(PAGED_READS_MAX, |channel| reader.read(vec![channel], false)).boxed(),
     );
 }
@@ -72,7 +75,7 @@ impl Reader<'_> {
         };
         for channel in channels {
             if left_out.contains(&channel.id) {
-                self.left_out.send(channel).ok();
+                self.left_out.upgrade().expect("the queue is being served").send(channel).ok();
             } else {
                 let pages = pages.remove(&channel.id).unwrap_or_default();
                 // It is small, and it is here already.

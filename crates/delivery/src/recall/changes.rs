@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use freshet_limits::Claim;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{Epoch, TeamId, ViewId};
+use freshet_protocol::{Epoch, ViewId};
 use freshet_uplink::Uplink;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use super::{Queue, Recaller, rounds};
+use super::{Queue, Recaller, former_teams, rounds};
 use crate::Shared;
 use crate::changes::{self, Survey};
 use crate::channel::Channel;
@@ -26,12 +26,9 @@ const RECALL_EPOCHS_MAX: u64 = 64;
 /// So much is taken however full the budget is. It is about what a newly watched view has missed.
 const SMALL_RECALL_BYTES: usize = 64 * 1024;
 /// The answers to one question take at most one in so many of the budget's bytes. Larger views are read in pages.
-const ANSWERS_SHARE: usize = 32;
+pub(super) const ANSWERS_SHARE: usize = 32;
 /// How long the workers keep changes, unless a view is over its budget.
 const RETENTION: Duration = Duration::from_secs(60);
-
-/// A team that a view has left may be stalled or dead by now. It is waited for this long.
-const FORMER_TEAM_WAIT_MAX: Duration = Duration::from_secs(2);
 
 pub(super) async fn serve(recaller: &Recaller<'_>, queue: Queue) {
     let groups = rounds(queue).flat_map(|channels| stream::iter(by_epoch(channels))).boxed();
@@ -69,13 +66,15 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
         };
         // A team that lacks a view does not end it. The feeds know whether another team has it.
         let is_lacking = |failure: &Failure| failure.is_elsewhere() || recaller.teams.len() > 1;
-        let mut uplink = recaller.uplink.clone();
-        let lacking = runs.take_if(|runs| runs.values().filter_map(|run| run.failure.as_ref()).any(is_lacking));
+        let lacking = runs.take_if(|runs| {
+            runs.by_view.values().filter_map(|run| run.failure.as_ref()).any(is_lacking)
+                || group.iter().any(|channel| !channel.state().ring.can_prepend(&runs.skips, after, upto))
+        });
         if lacking.is_some()
             && let [channel] = group
-            && let Some((nearer, found)) = recall_across_moves(shared, channel.id, after, upto).await
+            && let Some((nearer, found)) = former_teams::recall(shared, channel, after, upto).await
         {
-            (after, runs, uplink) = (nearer, Some(found), any_team(shared).0);
+            (after, runs) = (nearer, Some(found));
         }
         // One view over its budget spoils the answer for all, so find it by halves.
         if runs.is_none() && group.len() > 1 && is_retained(after) {
@@ -83,21 +82,22 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
             continue;
         }
         let recalled =
-            runs.iter().flat_map(|runs| runs.values()).flat_map(|run| &run.changes).map(|(_, rows)| rows.len());
+            runs.iter().flat_map(|runs| runs.by_view.values()).flat_map(|run| &run.changes).map(|(_, rows)| rows.len());
         let (bytes, mut memory) = (recalled.sum::<usize>(), shared.memory.main.claim());
         if !shared.memory.grow_for_view(&mut memory, bytes.saturating_sub(SMALL_RECALL_BYTES)).await {
-            for run in runs.iter_mut().flat_map(|runs| runs.values_mut()) {
+            for run in runs.iter_mut().flat_map(|runs| runs.by_view.values_mut()) {
                 run.unheld = std::mem::take(&mut run.changes).into_iter().map(|(epoch, _)| epoch).collect();
             }
         }
         let mut left_out = Vec::new();
         for channel in group {
-            match runs.as_mut().map(|runs| runs.remove(&channel.id).unwrap_or_default()) {
+            match runs.as_mut().map(|runs| runs.take(channel.id)) {
                 Some(run) if run.is_left_out => left_out.push(channel),
                 run => deliver(channel, run, after, upto),
             }
         }
         drop(memory);
+        let Some(uplink) = runs.map(|runs| shared.uplink.among([runs.team])) else { continue };
         for channel in left_out {
             let read = read_in_pages(shared, &uplink, channel.id, after, upto);
             match recaller.unless_rerouted(std::slice::from_ref(channel), read).await {
@@ -136,6 +136,8 @@ async fn read_in_pages(
 fn deliver(channel: &Channel, run: Option<Run>, after: Epoch, upto: Epoch) {
     let mut state = channel.state();
     match run {
+        // The ring has begun anew with another team's changes. Those who wait ask again.
+        Some(run) if !state.ring.can_prepend(&run.skips, after, upto) => {}
         Some(run) => {
             state.ring.prepend(run, after, upto);
             state.spared_until = Instant::now() + SPARING;
@@ -151,38 +153,4 @@ fn deliver(channel: &Channel, run: Option<Run>, after: Epoch, upto: Epoch) {
 fn finish(channel: &Channel) {
     channel.state().changes_wanted = None;
     channel.recalled.send_replace(());
-}
-
-/// An uplink that asks every team, and what each of their workers may send.
-fn any_team(shared: &Shared) -> (Uplink, u64) {
-    // A gateway that has just started knows from the status of teams that have shown it no epoch yet.
-    let status = shared.uplink.cluster().status().cloned().unwrap_or_default();
-    let others = status.teams.iter().map(|team| team.name.clone()).filter(|name| !name.is_default());
-    let teams: Vec<_> = others.chain(status.former_teams.iter().cloned()).chain([TeamId::default()]).collect();
-    let bytes_max = shared.answer_bytes_max(&teams, ANSWERS_SHARE);
-    (shared.uplink.among(teams), bytes_max)
-}
-
-/// For a view that has moved since `after`: gives its changes up to `upto`, from as far back as any one team has them,
-/// and the epoch after which they begin. The next recall finds the rest in the team that it was in before.
-async fn recall_across_moves(
-    shared: &Shared,
-    view: ViewId,
-    mut after: Epoch,
-    upto: Epoch,
-) -> Option<(Epoch, BTreeMap<ViewId, Run>)> {
-    let (anywhere, bytes_max) = any_team(shared);
-    while after < upto {
-        let asked = timeout(
-            FORMER_TEAM_WAIT_MAX,
-            changes::ask(&anywhere, [view].into_iter().collect(), after, upto, bytes_max),
-        );
-        if let Ok((Some(runs), _)) = asked.await
-            && runs.values().all(|run| run.failure.is_none())
-        {
-            return Some((after, runs));
-        }
-        after = Epoch((after.0 + upto.0).div_ceil(2));
-    }
-    None
 }

@@ -6,6 +6,7 @@
 
 mod bases;
 mod changes;
+mod former_teams;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -80,6 +81,11 @@ impl Recall {
             Senders { bases: bases.0, changes: changes.0 }
         });
         pick(senders).send(channel.clone()).ok();
+    }
+
+    /// Lets the queues of a closed team run out. Each fork would otherwise leave some behind.
+    pub fn forget(&self, team: &TeamId) {
+        lock(&self.queues).retain(|teams, _| !teams.contains(team));
     }
 
     /// To be called when a watched view's route changes.

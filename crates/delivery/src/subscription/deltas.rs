@@ -38,23 +38,50 @@ pub(super) struct Prepared {
 pub(super) enum Taken {
     Changes(Option<Found>),
     Lacking(watch::Receiver<()>),
+    /// Nobody has the changes, or a fork has skipped the epoch at which the range begins.
     Lost,
+    /// A fork has skipped the epoch at which it ends.
+    Skipped,
     Ended(Box<End>),
 }
 
+/// A delta can't go as far as was tried, and may go up to this epoch.
+struct Cut(Epoch);
+
 impl Subscription {
-    pub(super) async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
-        let has_end = || self.followed.iter().any(|followed| followed.end().is_some());
-        if after < upto && self.is_skipped(upto) && !has_end() {
-            return Step::Idle;
+    /// Takes her as far towards `newest` as one message can.
+    pub(super) async fn advance(&mut self, after: Epoch, newest: Epoch) -> Step {
+        let (mut upto, mut is_indivisible) = (newest, false);
+        self.was_cut_short = false;
+        loop {
+            let cut = match self.advance_to(after, upto, is_indivisible).await {
+                Ok(step) => return step,
+                Err(Cut(cut)) => cut,
+            };
+            // If forks have skipped all epochs up to the cut, the shortest delta that there can be is tried once.
+            upto = match self.first_unskipped((after.0 + 1..=cut.0).rev()) {
+                Some(earlier) => earlier,
+                None if std::mem::replace(&mut is_indivisible, true) => return self.strand(after),
+                None => self.first_unskipped(cut.0 + 1..=newest.0).unwrap_or(after),
+            };
+        }
+    }
+
+    /// No delta leads on from the epoch that she holds.
+    fn strand(&mut self, held: Epoch) -> Step {
+        (self.position, self.cramped_since) = (Position::Stranded(held), None);
+        Step::Again
+    }
+
+    async fn advance_to(&mut self, after: Epoch, upto: Epoch, is_indivisible: bool) -> Result<Step, Cut> {
+        if after >= upto {
+            return Ok(Step::Idle);
         }
         let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
-        let (mut errors, mut deferred, mut is_cut_short) = (Vec::new(), VecDeque::new(), false);
+        let (mut errors, mut deferred, mut is_stranded) = (Vec::new(), VecDeque::new(), false);
         let mut is_cramped =
             self.cramped_since.is_some_and(|since| (DEFERRAL_DELAY..ROOM_WAIT_MAX).contains(&since.elapsed()));
-        while after < upto
-            && let Some(followed) = rest.next()
-        {
+        while !is_stranded && let Some(followed) = rest.next() {
             if let Some(provided) = followed.provide(Need::Changes(after, upto)) {
                 lacking = Some(provided);
                 continue;
@@ -66,12 +93,10 @@ impl Subscription {
                 && state.ring.end().is_none()
             {
                 // The query goes on only once she has taken these changes.
-                (upto, is_cut_short) = (state.ring.head(), true);
-                (found, errors, lacking, rest) = (Vec::new(), Vec::new(), None, self.followed.iter());
-                deferred.clear();
-                continue;
+                self.was_cut_short = true;
+                return if after < state.ring.head() { Err(Cut(state.ring.head())) } else { Ok(Step::Idle) };
             }
-            let taken = match self.make_room(followed, &mut state, after, upto, is_cramped) {
+            let taken = match self.make_room(followed, &mut state, (after, upto), is_cramped, is_indivisible) {
                 Ok(()) => self.take(followed, &mut state, after, upto),
                 Err(Shortage::Deferred(epoch)) if is_cramped => {
                     if state.ring.error_at(upto).is_none() {
@@ -85,26 +110,20 @@ impl Subscription {
                     (found, errors, lacking, rest) = (Vec::new(), Vec::new(), None, self.followed.iter());
                     continue;
                 }
-                Err(Shortage::Full) => {
-                    if self.cramped_since.get_or_insert_with(Instant::now).elapsed() < ROOM_WAIT_MAX {
-                        return Step::Idle;
-                    }
-                    (self.position, self.cramped_since) = (Position::Stranded(after), None);
-                    return Step::Again;
+                Err(Shortage::Full)
+                    if self.cramped_since.get_or_insert_with(Instant::now).elapsed() < ROOM_WAIT_MAX =>
+                {
+                    return Ok(Step::Idle);
                 }
-                Err(Shortage::TooLarge(nearer)) => {
-                    (upto, found, errors, lacking, rest) = (nearer, Vec::new(), Vec::new(), None, self.followed.iter());
-                    deferred.clear();
-                    continue;
-                }
+                Err(Shortage::Full) => Taken::Lost,
+                Err(Shortage::TooLarge(nearer)) => return Err(Cut(nearer)),
             };
             match taken {
                 Taken::Changes(changes) => match (state.ring.error_at(after), state.ring.error_at(upto)) {
                     (None, None) => found.extend(changes.map(|changes| (followed, changes))),
                     // She has missed the view's rows while it was in error.
                     (Some(_), now) if now.is_none() || matches!(self.position, Position::Resumed(_)) => {
-                        self.position = Position::Stranded(after);
-                        return Step::Again;
+                        is_stranded = true;
                     }
                     (before, now) => {
                         let [before, now] =
@@ -113,36 +132,24 @@ impl Subscription {
                     }
                 },
                 Taken::Lacking(recalled) => lacking = Some(recalled),
-                Taken::Ended(end) if end.last <= after => return ending(end.failure, after),
+                Taken::Ended(end) if end.last <= after => return Ok(ending(end.failure, after)),
                 // Go as far as all the views are good, and end with the next message.
-                Taken::Ended(end) => {
-                    upto = end.last;
-                    found.clear();
-                    errors.clear();
-                    deferred.clear();
-                    lacking = None;
-                    rest = self.followed.iter();
-                }
-                Taken::Lost => {
-                    self.position = Position::Stranded(after);
-                    return Step::Again;
-                }
+                Taken::Ended(end) => return Err(Cut(end.last)),
+                Taken::Skipped => return Err(Cut(Epoch(upto.0 - 1))),
+                Taken::Lost => is_stranded = true,
             }
         }
-        if after >= upto || lacking.is_some() {
-            return lacking.map_or(Step::Idle, Step::Lacking);
+        if let Some(recalled) = lacking.filter(|_| !is_stranded) {
+            return Ok(Step::Lacking(recalled));
         }
-        let has_other_members = match &mut self.subqueries {
-            Some(subqueries) => match Box::pin(subqueries.differ_at(upto)).await {
-                Ok(differ) => differ,
-                Err(wait) => return wait,
-            },
-            None => false,
-        };
-        if has_other_members || self.is_skipped(upto) {
-            // The delta has been cut short there.
-            self.position = Position::Stranded(after);
-            return Step::Again;
+        if let Some(subqueries) = self.subqueries.as_mut().filter(|_| !is_stranded) {
+            match Box::pin(subqueries.differ_at(upto)).await {
+                Ok(differ) => is_stranded = differ,
+                Err(wait) => return Ok(wait),
+            }
+        }
+        if is_stranded {
+            return Ok(self.strand(after));
         }
         let mut deltas = VecDeque::new();
         for (followed, changes) in found {
@@ -152,11 +159,10 @@ impl Subscription {
         let since = self.deferred_since.take().unwrap_or_else(Instant::now);
         let prepared = Prepared { after, upto, deltas, deferred, errors, since };
         if prepared.deferred.is_empty() {
-            self.was_cut_short = is_cut_short;
-            return self.begin(prepared);
+            return Ok(self.begin(prepared));
         }
         self.prepared = Some(prepared.into());
-        Step::Again
+        Ok(Step::Again)
     }
 
     pub(super) async fn begin_prepared(&mut self) -> Step {
@@ -182,8 +188,7 @@ impl Subscription {
                 if self.cramped_since.is_some_and(|since| since.elapsed() < ROOM_WAIT_MAX) {
                     return Step::Idle;
                 }
-                (self.position, self.cramped_since) = (Position::Stranded(after), None);
-                Step::Again
+                self.strand(after)
             }
         }
     }
@@ -200,17 +205,24 @@ impl Subscription {
         &self,
         followed: &Followed,
         state: &mut State,
-        after: Epoch,
-        upto: Epoch,
+        (after, upto): (Epoch, Epoch),
         is_cramped: bool,
+        is_indivisible: bool,
     ) -> Result<(), Shortage> {
-        if state.ring.coverage(after) != Coverage::Held || state.ring.end().is_some() {
+        let is_skipped = state.ring.is_skipped(after) || state.ring.is_skipped(upto);
+        if is_skipped || state.ring.coverage(after) != Coverage::Held || state.ring.end().is_some() {
             return Ok(());
         }
         if followed.live.is_none() {
             state.check_held(after, upto, is_cramped)?;
         }
-        let room = state.make_room(&self.shared.memory, (after, upto), &followed.filter, followed.live.is_some());
+        let room = state.make_room(
+            &self.shared.memory,
+            (after, upto),
+            &followed.filter,
+            followed.live.is_some(),
+            is_indivisible,
+        );
         if room.is_err() {
             // It will be back for the rest.
             state.spared_until = Instant::now() + SPARING;
@@ -223,6 +235,8 @@ impl Subscription {
             return Taken::Ended(end.clone().into());
         }
         match state.ring.coverage(after) {
+            _ if state.ring.is_skipped(upto) => Taken::Skipped,
+            _ if state.ring.is_skipped(after) => Taken::Lost,
             _ if after == upto => Taken::Changes(None),
             Coverage::Held if state.ring.first_unheld(after, upto).is_some() => Taken::Lost,
             Coverage::Held => Taken::Changes(state.take(&followed.output().shape, after, upto, &followed.filter)),

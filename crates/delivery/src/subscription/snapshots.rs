@@ -18,7 +18,7 @@ pub(super) struct TooLarge;
 
 impl Subscription {
     pub(super) async fn hand_over_or_snapshot(&mut self, held: Epoch, shown: Sealed) -> Step {
-        let after_swap = self.exists_at(&shown).then(|| shown.clone());
+        let after_swap = self.is_readable_at(&shown).then(|| shown.clone());
         let step = match &mut self.handover {
             Some(handover) => Box::pin(handover.step(held, after_swap)).await,
             None => None,
@@ -64,7 +64,7 @@ impl Subscription {
         if let Some(end) = self.followed.iter().find_map(Followed::end) {
             return Ok(ending(end.failure, least));
         }
-        if visible.epoch < least || !self.exists_at(&visible) || self.is_skipped(visible.epoch) {
+        if visible.epoch < least || !self.is_readable_at(&visible) {
             return Ok(Step::Idle);
         }
         let (mut parts, mut errors, mut lacking, mut rereads) = (Vec::new(), self.unfit().to_vec(), None, false);
@@ -77,6 +77,7 @@ impl Subscription {
             let mut state = followed.output().state();
             if self.needs_relay && followed.live.is_none() && state.ring.error_at(visible.epoch).is_none() {
                 match relay::prepare(&self.shared, &mut state, visible.epoch) {
+                    Readiness::Ready if state.route.readable_at(&visible).is_err() => is_too_early = true,
                     Readiness::Ready => parts.push((followed, None)),
                     Readiness::Asked(answer) => lacking = Some(answer),
                     Readiness::Later => is_too_early = true,
@@ -128,6 +129,7 @@ impl Subscription {
                     }
                 }
                 Taken::Lacking(recalled) => lacking = Some(recalled),
+                Taken::Skipped => return Ok(Step::Idle),
                 Taken::Ended(end) => return Ok(ending(end.failure, least)),
                 Taken::Lost => {
                     state.base = None;

@@ -23,6 +23,10 @@ use crate::{Reader, SECOND, misbehave};
 struct WholeViews(u32);
 
 impl Planner for WholeViews {
+    fn complete_from(&self) -> freshet_protocol::Epoch {
+        freshet_protocol::Epoch(0)
+    }
+
     fn obeys_policies(&self) -> bool {
         false
     }

@@ -74,3 +74,44 @@ fn a_source_trusts_no_certificate_that_libpq_does_not() {
 fn psql_18_describes_relations_over_direct_tls() {
     check("libpq.py", "as_server");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_that_a_swap_overtakes_reads_old_view() {
+    let (_directory, mut cluster) =
+        crate::support::cluster(|layout| freshet_launch::Layout { workers: 1, gateways: 1, ..layout }).await;
+    let client = cluster.client();
+    client.sql("CREATE TABLE t (n INT PRIMARY KEY)").await.unwrap();
+    for (schema, release) in [("prod", 1), ("next", 2)] {
+        let query = format!("SELECT {release} AS number, count(*) FROM t");
+        let views =
+            format!("CREATE MATERIALIZED VIEW {schema}.stored AS {query}; CREATE VIEW {schema}.plain AS {query}");
+        client.sql(&format!("CREATE SCHEMA {schema}; {views}")).await.unwrap();
+    }
+
+    let side = cluster.add_to_pool("side").unwrap();
+    cluster.settle().await.unwrap();
+    client.sql("CREATE MATERIALIZED VIEW slow WITH (pool = 'side') AS TABLE t").await.unwrap();
+
+    cluster.pause(&side).unwrap();
+    let written = client.sql("INSERT INTO t VALUES (1)").await.unwrap().epoch;
+    let replies = ["stored", "plain"].map(|view| {
+        let (client, query) = (client.clone(), format!("SELECT number, n FROM prod.{view}, slow"));
+        tokio::spawn(async move { client.select(&query, written).await.unwrap() })
+    });
+    let checkpoint_after = async |epoch| loop {
+        let newest = client.sql("INSERT INTO t VALUES (1)").await.unwrap().epoch;
+        let pools = client.status().await.unwrap().pools;
+        if pools.iter().any(|pool| pool.others["checkpoint_epoch"].as_u64() > Some(epoch)) {
+            break newest;
+        }
+    };
+    checkpoint_after(written).await;
+    let swapped = client.sql("ALTER SCHEMA prod SWAP WITH next").await.unwrap().epoch;
+    // By then the default pool has let go of the epochs before the swap.
+    checkpoint_after(checkpoint_after(swapped).await).await;
+    cluster.resume(&side).unwrap();
+    for reply in replies {
+        let reply = reply.await.unwrap();
+        assert_eq!(serde_json::json!(reply.rows), serde_json::json!([[if reply.epoch < swapped { 1 } else { 2 }, 1]]));
+    }
+}

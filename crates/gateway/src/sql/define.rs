@@ -188,6 +188,16 @@ impl Gateway {
         };
         // A refusal would say that none of the statements has taken effect.
         unless(stuck, settle).await?.map_err(|error| {
+            // Sending a swap of schemas again would undo it.
+            if is_alone
+                && !builds
+                && defined.has_changed
+                && defined.resumed.is_empty()
+                && error.kind == Kind::Unavailable
+            {
+                return Error::unavailable(format!("the statement was applied, but then {error}"))
+                    .hint("Don't send it again.");
+            }
             if is_alone || !defined.has_changed {
                 return error;
             }

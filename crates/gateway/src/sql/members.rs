@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_delivery::{Route, Version};
+use freshet_delivery::Version;
 use freshet_plan::{MEMBERS_MAX, Members};
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
@@ -10,7 +10,6 @@ use freshet_rows::value_at;
 use freshet_sql::{LiveSelect, Select};
 
 use super::buffer::Overlays;
-use super::select::{patiently, stored_sources};
 use super::snapshot::Moment;
 use super::{Rows, Running};
 use crate::access::PolicyInputs;
@@ -29,20 +28,14 @@ impl Running {
         mut pinned: Option<Sealed>,
         moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
-        let (gateway, read) = (self.gateway(), stored_sources(&query.0.plan, version));
-        let read =
-            Vec::from_iter(read.into_iter().map(|(source, _)| source).chain(subqueries.iter().map(|it| it.source)));
-        let routes = Vec::from_iter(read.iter().map(|source| Route::of(&version.catalog, *source)));
-        let copied = gateway.copied_by(&version.catalog, read.iter().map(|source| (*source).into())).await?;
-        let mut least = min_epoch.max(version.since).max(copied);
-        gateway.catch_up_with_statements(&routes).await;
+        let plans = Vec::from_iter(subqueries.iter().map(|subquery| &subquery.plan).chain([&query.0.plan]));
+        let mut reading = self.gateway().reading(version, &plans, min_epoch).await?;
+        reading.needs_time |= moment.is_some();
         for _ in 0..ATTEMPTS_MAX {
-            let at = match pinned.take() {
-                Some(pinned) => pinned,
-                None => tokio::select! {
-                    at = patiently("an epoch", gateway.delivery.until_readable(&routes, least)) => at?,
-                    error = gateway.until_stopped(&version.catalog, &read) => return Err(error),
-                },
+            let (pinned, least) = (pinned.take(), reading.least);
+            let at = tokio::select! {
+                at = reading.epoch(pinned.as_ref()) => at?,
+                error = self.gateway().until_stopped(&version.catalog, &reading.sources) => return Err(error),
             };
             if let Some(members) = self.read_members(version, subqueries, &at).await? {
                 let member = self.with_policy_inputs(PolicyInputs::Read(members.into()));
@@ -51,7 +44,7 @@ impl Running {
                     return Ok(rows);
                 }
             }
-            least = least.max(at.epoch.next());
+            reading.least = least.max(at.epoch.next());
         }
         Err(Error::unavailable("the workers kept no epoch for long enough to read both a policy's table and the rows"))
     }

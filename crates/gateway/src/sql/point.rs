@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use freshet_delivery::{Route, Version};
+use freshet_delivery::Version;
 use freshet_live::{Evaluator, Query, common_lookup};
 use freshet_plan::{Op, Plan, Type, Value, qualified_name};
 use freshet_protocol::CatalogVersion;
@@ -38,9 +38,10 @@ type ByShape = HashMap<String, Option<Arc<Template>>>;
 struct Template {
     /// Without the conditions.
     select: Select,
+    /// With those of the first statement, whose columns all statements read.
+    full: Plan,
     query: Arc<Query>,
     source: Source,
-    route: Route,
     /// The position and the type of each condition's column.
     columns: Vec<(usize, Type)>,
 }
@@ -228,13 +229,7 @@ impl Template {
         // Under a policy, an index may begin with columns that only the policy gives.
         let has_path = version.can_look_up(source, &planned, &all_rows) || catalog.is_protected(source.into());
         let is_quick = agrees && query.is_simple() && has_path;
-        Ok(is_quick.then(|| Template {
-            select,
-            query: query.into(),
-            source,
-            route: Route::of(catalog, source),
-            columns,
-        }))
+        Ok(is_quick.then(|| Template { select, full: full.plan, query: query.into(), source, columns }))
     }
 }
 
@@ -260,14 +255,14 @@ impl Session {
         let running = self.start().ok()?;
         let catalogs = self.gateway.delivery.catalogs();
         let version = catalogs.newest().await.ok()?;
-        let last_statement = || self.gateway.uplink.last_statement().map(|(epoch, _)| epoch);
+        let last_statement = || self.gateway.uplink.last_statement();
         let known = last_statement();
         // Whether the catalog and that statement were the newest is found out meanwhile.
         let both =
             futures::future::join(self.look_up(&running, &version, sql, &parts, parameters), catalogs.confirmed());
         let (rows, confirmed) = timeout(WAIT_MAX, both).await.ok()?;
         let mut rows = rows.filter(|_| confirmed.is_ok_and(|it| it.catalog.version == version.catalog.version))?;
-        if last_statement() > known.max(Some(rows.epoch)) {
+        if last_statement() > known.max(rows.epoch) {
             rows = timeout(WAIT_MAX, self.look_up(&running, &version, sql, &parts, parameters)).await.ok()??;
         }
         self.follow(rows.epoch);
@@ -298,7 +293,7 @@ impl Session {
                 template?
             }
         };
-        let Template { select, query, source, route, columns } = &*template;
+        let Template { select, full, query, source, columns } = &*template;
         self.grant.may_read(catalog.describe((*source).into()).0).ok()?;
         self.grant.policy_subqueries(catalog, [*source]).is_empty().then_some(())?;
         // The template's query is for those who see all rows. A row filter must fit into the conditions of the lookup.
@@ -312,11 +307,7 @@ impl Session {
         let mut lookup = query.lookup.clone();
         lookup.conditions.extend(parts.conditions(columns, parameters)?);
         let find = async {
-            let copied = gateway.copied_by(catalog, [(*source).into()]).await.ok()?;
-            let copied = copied.max(gateway.columns_copied_by(catalog, &select.plan).await.ok()?);
-            let least = self.min_epoch.max(version.since).max(copied);
-            gateway.catch_up_with_statements(std::slice::from_ref(route)).await;
-            let at = gateway.delivery.until_readable(std::slice::from_ref(route), least).await;
+            let at = gateway.reading(version, &[full], self.min_epoch).await.ok()?.epoch(None).await.ok()?;
             // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
             if at.catalog.version > catalog.version {
                 return None;
@@ -331,9 +322,8 @@ impl Session {
         let (is_small, template) =
             (query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
         let codec = Codec::rows(&select.plan.types);
-        let now = self.gateway.uplink.cluster().current_until(&at);
         let finish = move || {
-            let rows = Evaluator::new(query, found, now).ok().map(|mut evaluator| evaluator.result());
+            let rows = Evaluator::new(query, found, at.time).ok().map(|mut evaluator| evaluator.result());
             Ok(rows.map(|rows| sorted_rows(&template.select, rows.batches(&codec).collect(), at.epoch)))
         };
         let rows = if is_small { finish() } else { running.compute(finish).await };

@@ -16,8 +16,7 @@ use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_p
 use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
-use freshet_protocol::status::{WorkerState, WorkerStatus};
-use freshet_protocol::{DEFAULT_POOL, Epoch, PublicEpoch};
+use freshet_protocol::{Epoch, PublicEpoch};
 use freshet_rows::lookup::{Collected, Lookup, Sieve, Visible};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
@@ -39,9 +38,6 @@ use crate::{Error, Gateway, Kind, Result};
 
 /// For a turn, for the epoch, and for each round of pages.
 const WAIT_MAX: Duration = Duration::from_secs(60);
-
-/// A query waits for the write of another connection's statement, but only until that is this old.
-const STATEMENT_LAG_MAX: Duration = Duration::from_secs(1);
 
 /// A light query is run on so many bytes of rows without a trip to another thread.
 pub(super) const INLINE_BYTES_MAX: usize = 16 * 1024;
@@ -80,31 +76,6 @@ impl From<Error> for Stop {
 }
 
 impl Gateway {
-    /// Lets these routes catch up with all statements so far, since a client's next one may come by another connection of its pool.
-    pub(super) async fn catch_up_with_statements(&self, routes: &[Route]) {
-        if let Some((epoch, age)) = self.uplink.last_statement()
-            && let Some(left) = STATEMENT_LAG_MAX.checked_sub(age)
-            && !routes.is_empty()
-        {
-            _ = timeout(left, self.delivery.until_readable(routes, epoch)).await;
-        }
-    }
-
-    /// An epoch from `least` on that these routes have published. A query without any has the epoch of the default pool,
-    /// but does not wait for that pool while it is down.
-    async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
-        let without_workers = self.uplink.until(|cluster| {
-            let is_up = |worker: &WorkerStatus| *worker.pool == *DEFAULT_POOL && worker.state != WorkerState::Down;
-            cluster.status().filter(|status| !status.workers.iter().any(is_up))?;
-            cluster.at_or_after(least)
-        });
-        tokio::select! {
-            biased;
-            readable = self.delivery.until_readable(routes, least) => readable,
-            sealed = without_workers, if routes.is_empty() => sealed,
-        }
-    }
-
     /// The first epoch that has at least this number, once it is sealed.
     pub(crate) async fn first_epoch_from(&self, public: PublicEpoch) -> Result<Epoch> {
         if public > PublicEpoch(0) {
@@ -180,29 +151,16 @@ impl Running {
         let inputs = self.inputs(version, &select.plan, &sources, moment);
         let inputs = self.with_sieves(inputs, &select, &overlays).await?;
         let query = if overlays.is_empty() { self.prepare_lookup(version, &select, &inputs).await? } else { None };
-        let routes_in =
-            |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
-        let mut routes: Vec<Route> = routes_in(version);
-        let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
-        let copied = gateway.copied_by(&version.catalog, sources.iter().map(|(source, _)| (*source).into())).await?;
-        if pinned.as_ref().is_some_and(|pinned| pinned.epoch < copied) {
-            return Err(Error::conflict("the transaction's snapshot is from before a table's first copy"));
-        }
-        least = least.max(copied).max(gateway.columns_copied_by(&version.catalog, &select.plan).await?);
-        if pinned.is_none() {
-            gateway.catch_up_with_statements(&routes).await;
-        }
+        let mut reading = gateway.reading(version, &[&select.plan], min_epoch).await?;
+        reading.needs_time |= moment.is_some();
         loop {
-            let readable = || {
-                let (newest, pinned) = (gateway.until_readable(&routes, least), pinned.clone());
-                patiently(format!("epoch {}", gateway.uplink.public(least)), async move {
-                    let at = pinned.unwrap_or(newest.await);
-                    let time = gateway.uplink.cluster().current_until(&at);
-                    Sealed { time: moment.map_or(time, |moment| moment.now(time)), ..at }
-                })
+            let routes = &reading.routes;
+            let readable = || async {
+                let at = reading.epoch(pinned.as_ref()).await?;
+                reading.check_binding(&at, self.grant().reader().is_some()).await?;
+                Ok::<_, Error>(Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at })
             };
             let mut at = readable().await?;
-            self.check_policies(version, &inputs, at.clone()).await?;
             let by_lookup = match &query {
                 Some(query) => self.run_by_lookup(version, &select, query, (&inputs[0], &routes[0]), at.clone()).await,
                 None => Ok(None),
@@ -212,12 +170,11 @@ impl Running {
                 None => {
                     let _turn = self.take_turn().await?;
                     at = readable().await?;
-                    self.check_policies(version, &inputs, at.clone()).await?;
-                    match Scan::of(self, (&select, &overlays), &inputs, &routes, at.epoch).await {
+                    match Scan::of(self, (&select, &overlays), &inputs, routes, at.epoch).await {
                         Err(stop) => Err(stop),
                         Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan).await,
                         Ok(None) => {
-                            self.run_whole(version, (select.clone(), overlays.clone()), &inputs, &routes, at.clone())
+                            self.run_whole(version, (select.clone(), overlays.clone()), &inputs, routes, at.clone())
                                 .await
                         }
                     }
@@ -226,13 +183,13 @@ impl Running {
             match started {
                 Ok(rows) => return Ok(rows),
                 Err(Stop::Error(error)) => return Err(error),
-                Err(Stop::TooOld) => (least, pinned) = (least.max(at.epoch.next()), None),
+                Err(Stop::TooOld) => (reading.least, pinned) = (reading.least.max(at.epoch.next()), None),
             }
             let newest = gateway.delivery.catalogs().newest().await?;
             if sources.iter().any(|(source, _)| is_gone(*source, &newest)) {
                 return Err(dropped());
             }
-            routes = routes_in(&newest);
+            reading.route_by(&newest.catalog);
         }
     }
 
@@ -299,28 +256,6 @@ impl Running {
             Ok(inputs)
         };
         if is_light { add() } else { self.compute(add).await }
-    }
-
-    /// An epoch must not be read under older policies than its own. The error has the statement bound again.
-    async fn check_policies(&self, bound: &Version, inputs: &[Input], at: Sealed) -> Result<()> {
-        if self.grant().reader().is_none() || at.catalog.version <= bound.catalog.version {
-            return Ok(());
-        }
-        let newest = self.gateway().delivery.catalogs().newest().await?;
-        // Comparing the policies themselves would miss one that has been made and taken back, or passed to a successor.
-        let differs = |input: &Input| {
-            let relation = input.source.into();
-            newest.catalog.defined_in(relation) != bound.catalog.defined_in(relation)
-                || newest.catalog.derives_from_protected(relation) != input.hides_error_values
-        };
-        if inputs.iter().any(differs) {
-            return Err(Error::new(
-                Kind::NotFound,
-                "undefined_object",
-                "something that the query reads has just changed",
-            ));
-        }
-        Ok(())
     }
 
     /// For a query that filters, projects and pages what one lookup finds. The workers then apply its limit too.

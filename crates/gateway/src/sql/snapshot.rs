@@ -187,7 +187,7 @@ impl Session {
             Relation::Table(_) => version.catalog.defined_in(*relation).is_some_and(|it| it <= at.catalog.version),
             Relation::View(id) => {
                 version.catalog.version <= at.catalog.version
-                    && Route::of(&version.catalog, Source::View(*id)).is_built_at(at)
+                    && Route::of(&version.catalog, Source::View(*id)).readable_at(at).is_ok()
             }
         };
         let pinned = kept.sealed.clone().filter(|at| relations.iter().all(|it| existed(at, it)));

@@ -15,6 +15,7 @@ mod members;
 mod old_batches;
 mod one_off;
 mod postgres;
+mod reads;
 mod resting;
 mod retained;
 mod row_security;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_client::Subscription;
 use freshet_net::Clock;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -74,4 +75,34 @@ async fn a_live_query_over_the_time_wakes_the_cluster() {
     let (_, first) = cluster.get(0, "/v1/fetch?query.q=SELECT+id+FROM+t+WHERE+at+%3C+now()").await;
     assert!(first["epoch"].as_u64().unwrap() > status["sealed_epoch"].as_u64().unwrap(), "{first}");
     until_two_more_epochs(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rested_query_gets_row_twice() {
+    let cluster = start("CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ)").await;
+    cluster.sql("INSERT INTO jobs SELECT n, now() + n * interval '500 ms' FROM generate_series(1, 1000) n").await;
+    until_resting(&cluster).await;
+    let query = "SELECT 'late' FROM jobs WHERE due < now()";
+    let reply = cluster.client(0).sql(query).await.unwrap();
+    let mut following = Subscription::new(cluster.client(1), &[""; 0])
+        .query("late", query)
+        .query("all", "SELECT count(*) FROM jobs WHERE due < now()")
+        .after(Some(reply.epoch));
+    loop {
+        let message: Value = serde_json::from_str(following.next_json().await.unwrap().get()).unwrap();
+        let (held, list) = if message["type"] == "delta" { (reply.rows.len(), "put") } else { (0, "rows") };
+        if let Some(late) = message["views"]["late"][list].as_array() {
+            return assert_eq!(message["views"]["all"][list], json!([[held + late.len()]]));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn now_goes_back_on_new_gateway() {
+    let mut cluster = start("CREATE TABLE t (n INT)").await;
+    until_resting(&cluster).await;
+    let before = cluster.select("SELECT now()", 0).await[0][0].as_str().unwrap().to_owned();
+    let new = cluster.add_gateway(|_| {}).await;
+    let reply = cluster.client(new).sql(&format!("SELECT now() >= timestamptz '{before}'")).await.unwrap();
+    assert_eq!(json!(reply.rows), json!([[true]]));
 }

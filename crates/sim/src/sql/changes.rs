@@ -67,15 +67,18 @@ pub async fn change_views(world: &World, mut dice: Dice) -> Changed {
 
 /// Every message must leave the subscriber with the right rows.
 pub(super) fn judge_rows(followed: &[&View], showings: &[Showing], timeline: &[(Epoch, Tables)]) {
-    let empty = Tables::default();
     for Showing { epoch, views, .. } in showings {
-        let tables = timeline.iter().rfind(|(since, _)| since <= epoch).map_or(&empty, |(_, tables)| tables);
+        let tables = &tables_at(timeline, *epoch);
         for view in followed {
             let mut expected = (view.answer)(tables);
             expected.sort();
             assert!(views[view.name] == expected, "a subscriber holds wrong rows of {} at epoch {epoch}", view.name);
         }
     }
+}
+
+pub(super) fn tables_at(timeline: &[(Epoch, Tables)], epoch: Epoch) -> Tables {
+    timeline.iter().rfind(|(since, _)| *since <= epoch).map(|(_, tables)| tables.clone()).unwrap_or_default()
 }
 
 /// As [`judge_rows`], and only a swap may cost the subscriber a second snapshot.

@@ -14,11 +14,11 @@ use freshet_protocol::status::Status;
 use freshet_protocol::{Epoch, TeamId, Timestamp, ViewId};
 use freshet_sharing::{Organizer, Unplannable, adopt_forks, unadopted_forks};
 use freshet_store::Block;
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use tokio::time::{Instant, timeout};
 
 use super::teams::{ACROSS_TEAMS, CALL_VIEWS, RETENTION};
-use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, sinks, subscriber, table_rules};
+use super::{Client, PATIENCE, TABLES, VIEWS, View, changes, resumer, sinks, subscriber, table_rules};
 use crate::world::{Dice, World};
 
 /// The organizer's clock advances by this much with each batch, so that its patience soon ends.
@@ -119,7 +119,10 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
     };
     let read = |view: &View| sinks::read(world, dice.fork(), &sinks[view.name], &last, &sent[view.name]);
     let readers = join_all(sent_views.iter().map(read));
-    let ((), showings, all) = join3(fork, subscriber::follow(world, dice, &views, &last), readers).await;
+    let resumer = resumer::resume(world, dice.fork(), &views, &last);
+    let ((), showings, all, visits) =
+        join4(fork, subscriber::follow(world, dice, &views, &last), readers, resumer).await;
+    visits.into_iter().for_each(|visit| visit.judge(&client.timeline));
     for (view, received) in sent_views.iter().zip(&all) {
         sinks::judge(view, received, &client.timeline, false);
     }

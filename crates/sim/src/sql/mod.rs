@@ -6,6 +6,7 @@
 mod changes;
 mod forked_sinks;
 mod forks;
+mod resumer;
 mod sinks;
 mod stops;
 mod subscriber;

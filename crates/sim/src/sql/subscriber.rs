@@ -17,7 +17,7 @@ use crate::world::{Dice, World};
 
 /// It stays on one gateway for up to this long, which is also how it leaves one that has died.
 const VISIT_MAX: Duration = Duration::from_secs(8);
-const MESSAGES_A_SECOND: NonZeroU32 = NonZeroU32::new(10_000).expect("it is not zero");
+pub const MESSAGES_A_SECOND: NonZeroU32 = NonZeroU32::new(10_000).expect("it is not zero");
 const MEMORY_BYTES: usize = 1 << 30;
 
 /// What the subscriber held after one message.
@@ -26,6 +26,21 @@ pub struct Showing {
     pub is_snapshot: bool,
     /// By name, with their rows sorted.
     pub views: BTreeMap<String, Rows>,
+}
+
+impl Showing {
+    /// Applies the message of this epoch.
+    pub fn after(replica: &mut Replica, message: &Message, epoch: Epoch) -> Showing {
+        assert!(!matches!(message, Message::End { .. }), "a subscription has ended: {message:?}");
+        replica.apply(message).expect("each message follows the last");
+        let views = replica.views().iter().map(|(name, view)| {
+            let numbers = |row: &Vec<serde_json::Value>| row.iter().map(|value| value.as_i64()).collect();
+            let mut rows: Rows = view.rows().map(numbers).collect::<Option<_>>().expect("all columns are integers");
+            rows.sort();
+            (name.clone(), rows)
+        });
+        Showing { epoch, is_snapshot: matches!(message, Message::Snapshot { .. }), views: views.collect() }
+    }
 }
 
 /// Returns once `last` is set, and the subscriber has come to that epoch.
@@ -63,17 +78,8 @@ async fn visit(
         while !json.fill(&mut bytes).await.expect("the views are too small to be relayed") {}
         let message: Message = serde_json::from_slice(&bytes).expect("a message is JSON");
         tracing::info!(heading = ?message.heading(), "MESSAGE");
-        assert!(!matches!(message, Message::End { .. }), "a subscription has ended: {message:?}");
         assert_eq!(delivery.disagreements(), [""; 0]);
-        replica.apply(&message).expect("each message follows the last");
-        let views = replica.views().iter().map(|(name, view)| {
-            let numbers = |row: &Vec<serde_json::Value>| row.iter().map(|value| value.as_i64()).collect();
-            let mut rows: Rows = view.rows().map(numbers).collect::<Option<_>>().expect("all columns are integers");
-            rows.sort();
-            (name.clone(), rows)
-        });
-        let is_snapshot = matches!(message, Message::Snapshot { .. });
         let epoch = uplink.cluster().numbering.epoch(PublicEpoch(message.epoch())).expect("no epoch is lost");
-        showings.push(Showing { epoch, is_snapshot, views: views.collect() });
+        showings.push(Showing::after(replica, &message, epoch));
     }
 }

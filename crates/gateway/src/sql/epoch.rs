@@ -1,0 +1,202 @@
+//! Chooses the epoch that a query reads. It has every answered statement, and in it every name stands for what it was bound to.
+//! A query that can't have such an epoch waits or fails.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_delivery::{Route, Unreadable, Version};
+use freshet_plan::{Catalog, Plan, Relation};
+use freshet_protocol::gateway::{Keys, Sealed};
+use freshet_protocol::results::Source;
+use freshet_protocol::status::{WorkerState, WorkerStatus};
+use freshet_protocol::{DEFAULT_POOL, Epoch};
+use freshet_uplink::Cluster;
+use tokio::time::sleep;
+
+use super::select::{patiently, stored_sources};
+use super::write::tables_behind;
+use crate::rest::reads_now;
+use crate::{Error, Gateway, Kind, Result};
+
+/// A query that has waited this long for the last statement asks the leader whether that wrote anything which it reads.
+const UNQUESTIONED_WAIT: Duration = Duration::from_millis(200);
+
+/// What one query reads, and the epochs that will do for it.
+pub(super) struct Reading<'a> {
+    gateway: &'a Gateway,
+    bound: &'a Version,
+    pub sources: Vec<Source>,
+    /// One for each of the `sources`.
+    pub routes: Vec<Route>,
+    complete_from: Epoch,
+    pub least: Epoch,
+    /// Whether it reads `now()`, or fixes that for its transaction.
+    pub needs_time: bool,
+}
+
+impl Gateway {
+    /// For these plans together, which were bound in this version. Fails if they read something that has yet to be copied.
+    pub(super) async fn reading<'a>(
+        &'a self,
+        bound: &'a Version,
+        plans: &[&Plan],
+        least: Epoch,
+    ) -> Result<Reading<'a>> {
+        let mut complete_from = Epoch(0);
+        for plan in plans {
+            let read = stored_sources(plan, bound).into_iter().map(|(source, _)| source.into());
+            complete_from = complete_from.max(self.copied_by(&bound.catalog, Vec::from_iter(read)).await?);
+            complete_from = complete_from.max(self.columns_copied_by(&bound.catalog, plan).await?);
+        }
+        let sources = Vec::from_iter(plans.iter().flat_map(|it| stored_sources(it, bound)).map(|(source, _)| source));
+        let least = if sources.is_empty() { least } else { least.max(bound.since) };
+        let needs_time = plans.iter().any(|plan| reads_now(plan));
+        let mut reading =
+            Reading { gateway: self, bound, sources, routes: Vec::new(), complete_from, least, needs_time };
+        reading.route_by(&bound.catalog);
+        Ok(reading)
+    }
+}
+
+impl Reading<'_> {
+    pub fn route_by(&mut self, catalog: &Catalog) {
+        self.routes = self.sources.iter().map(|it| Route::of(catalog, *it).complete_from(self.complete_from)).collect();
+    }
+
+    /// The `pinned` epoch if it can be read, and otherwise the newest. Its time is the query's `now()`.
+    pub async fn epoch(&self, pinned: Option<&Sealed>) -> Result<Sealed> {
+        let uplink = &self.gateway.uplink;
+        let at = match pinned.map(|at| self.routes.iter().try_for_each(|route| route.readable_at(at)).map(|()| at)) {
+            Some(Ok(at)) => {
+                patiently(format!("epoch {}", uplink.public(self.least)), self.published(self.least)).await?;
+                at.clone()
+            }
+            Some(Err(Unreadable::Uncopied)) => {
+                return Err(Error::conflict(
+                    "the transaction's snapshot is from before a table or a column was copied",
+                ));
+            }
+            None | Some(Err(Unreadable::Unborn | Unreadable::Elsewhere | Unreadable::Skipped | Unreadable::Ended)) => {
+                let awaited = uplink.public(self.least.max(uplink.last_statement()));
+                patiently(format!("epoch {awaited}"), self.present()).await?
+            }
+        };
+        let time = uplink.cluster().current_until(&at);
+        Ok(Sealed { time, ..at })
+    }
+
+    /// An epoch with all answered statements. If the cluster has rested after it, the gateway must have heard until when.
+    async fn present(&self) -> Sealed {
+        let mut at = self.after_statements().await;
+        while self.needs_time && at.may_rest {
+            let has_rested = |cluster: &Cluster| {
+                let has_rested = cluster.has_rested_after(at.epoch);
+                (has_rested || cluster.sealed_epoch() > Some(at.epoch)).then_some(has_rested)
+            };
+            if self.gateway.uplink.until(has_rested).await {
+                break;
+            }
+            at = self.published(at.epoch.next()).await;
+        }
+        at
+    }
+
+    /// A client's next statement may come by another connection of its pool, so those of all connections count.
+    async fn after_statements(&self) -> Sealed {
+        let uplink = &self.gateway.uplink;
+        let last_statement = uplink.last_statement();
+        if self.routes.is_empty() {
+            // It needs no worker for a later epoch, and must not name one at which a plain view meant something else.
+            let least = self.published(self.least).await.epoch.max(self.bound.since);
+            let least = if self.needs_time { least.max(last_statement) } else { least };
+            return uplink.until(|cluster| cluster.at_or_after(least)).await;
+        }
+        let after_last_write = async {
+            sleep(UNQUESTIONED_WAIT).await;
+            Some(self.published(self.least.max(Box::pin(self.last_write()).await?)).await)
+        };
+        tokio::select! {
+            biased;
+            at = self.published(self.least.max(last_statement)) => at,
+            Some(at) = after_last_write => at,
+        }
+    }
+
+    /// An epoch after which nothing has changed the result. `None` if time does, or if the leader does not answer.
+    async fn last_write(&self) -> Option<Epoch> {
+        let (catalog, read) = (&self.bound.catalog, Vec::from_iter(self.sources.iter().map(|it| Relation::from(*it))));
+        let follows_time = |relation: Relation| {
+            matches!(relation, Relation::View(id)
+                if catalog.views.get(&id).and_then(|it| it.materialized.as_ref()).is_some_and(|it| reads_now(&it.plan)))
+        };
+        if self.needs_time || catalog.relations_behind(read.clone()).into_iter().any(follows_time) {
+            return None;
+        }
+        let tables = tables_behind(catalog, read.into_iter()).into_iter().map(|table| (table, Keys::Any)).collect();
+        self.gateway.uplink.last_write_of_others(tables, rand::random()).await.ok()
+    }
+
+    /// An epoch from `least` on that the routes have published. A query without any has the epoch of the default pool, but
+    /// does not wait for that pool while it is down.
+    async fn published(&self, least: Epoch) -> Sealed {
+        let without_workers = self.gateway.uplink.until(|cluster| {
+            let is_up = |worker: &WorkerStatus| *worker.pool == *DEFAULT_POOL && worker.state != WorkerState::Down;
+            cluster.status().filter(|status| !status.workers.iter().any(is_up))?;
+            cluster.at_or_after(least)
+        });
+        tokio::select! {
+            biased;
+            readable = self.gateway.delivery.until_readable(&self.routes, least) => readable,
+            sealed = without_workers, if self.routes.is_empty() => sealed,
+        }
+    }
+
+    /// An epoch must not be read under other names, columns or policies than its own. The error has the statement bound again.
+    pub async fn check_binding(&self, at: &Sealed, obeys_policies: bool) -> Result<()> {
+        if at.catalog.version <= self.bound.catalog.version {
+            return Ok(());
+        }
+        let newest = self.gateway.delivery.catalogs().newest().await?;
+        if is_bound_alike(self.bound, &newest, &self.sources, obeys_policies) {
+            return Ok(());
+        }
+        Err(Error::new(Kind::NotFound, "undefined_object", "something that the query reads has just changed"))
+    }
+}
+
+/// Whether a query over these sources means the same in both versions, and in all between.
+fn is_bound_alike(bound: &Version, newest: &Version, sources: &[Source], obeys_policies: bool) -> bool {
+    let (then, now) = (&bound.catalog, &newest.catalog);
+    let read = BTreeSet::from_iter(sources.iter().map(|source| Relation::from(*source)));
+    // A plan does not say which plain views it came through, so all count that it may have.
+    let plain = then.views.iter().filter(|(_, view)| view.materialized.is_none()).map(|(id, _)| Relation::View(*id));
+    let may_be_named = |view: &Relation| {
+        let behind = then.relations_behind([*view]);
+        !behind.is_disjoint(&read) || !behind.iter().any(|it| is_stored(then, *it))
+    };
+    let named = Vec::from_iter(plain.filter(may_be_named).chain(read.iter().copied()));
+    // Versions are compared, since a name or a policy may have been changed and changed back.
+    let history = |catalog: &Catalog, relation: Relation| {
+        let named =
+            if let Relation::View(id) = relation { catalog.views.get(&id).map(|it| it.definition.named) } else { None };
+        catalog.defined_in(relation).map(|it| (it, named, obeys_policies && catalog.derives_from_protected(relation)))
+    };
+    // A commit reads the tables to which it has just staged more columns.
+    let has_only_grown = |relation: Relation| {
+        let Relation::Table(id) = relation else { return false };
+        let added = now.tables.get(&id).and_then(|table| table.columns.strip_prefix(&then.tables[&id].columns[..]));
+        !obeys_policies && added.is_some_and(|added| !added.is_empty())
+    };
+    // A namesake in another schema may come first on the search path.
+    let own_names = BTreeSet::from_iter(named.iter().map(|relation| then.split_name(then.describe(*relation).0).1));
+    let is_new_namesake = |name: &String| {
+        bound.find(name).is_none() && newest.find(name).is_some() && own_names.contains(now.split_name(name).1)
+    };
+    named.iter().all(|it| history(then, *it) == history(now, *it) || has_only_grown(*it))
+        && named.iter().map(|it| then.describe(*it).0).all(|name| bound.find(name) == newest.find(name))
+        && !now.tables.values().map(|it| &it.name).chain(now.views.values().map(|it| &it.name)).any(is_new_namesake)
+}
+
+fn is_stored(catalog: &Catalog, relation: Relation) -> bool {
+    !matches!(relation, Relation::View(id) if catalog.views.get(&id).is_some_and(|view| view.materialized.is_none()))
+}

@@ -1,0 +1,61 @@
+//! A query sees every answered statement, or waits, or fails.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+
+/// Tables without a key are read from the store, so their old epochs stay readable while no new one is computed.
+async fn cluster_with_an_uncomputed_insert() -> Cluster {
+    let cluster =
+        Cluster::start("CREATE TABLE t (n INT); CREATE TABLE other (n INT); INSERT INTO other VALUES (1)").await;
+    cluster.workers[0].abort();
+    cluster.sql("INSERT INTO t VALUES (1)").await;
+    cluster
+}
+
+async fn assert_waits_or_counts_the_row(cluster: &Cluster) {
+    if let Ok(rows) = timeout(Duration::from_secs(2), cluster.select("SELECT count(*) FROM t", 0)).await {
+        assert_eq!(rows, json!([[1]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn query_misses_answered_insert() {
+    let cluster = cluster_with_an_uncomputed_insert().await;
+    assert_waits_or_counts_the_row(&cluster).await;
+    cluster.workers[1].abort();
+    assert_eq!(cluster.select("TABLE other", 0).await, json!([[1]]), "it waits for no write to another table");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_goes_back_after_restart() {
+    let cluster = cluster_with_an_uncomputed_insert().await;
+    cluster.coordinator.abort();
+    sleep(Duration::from_secs(1)).await;
+    cluster.add_standby().await;
+    while cluster.get(1, "/v1/status").await.1["coordinator"] != "standby" {
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_waits_or_counts_the_row(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cut_off_gateway_serves_old_rows() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS TABLE t").await;
+    let resume = format!("/v1/fetch?views=v&wait_ms=0&after={}", cluster.sql("INSERT INTO t VALUES (1)").await);
+    cluster.coordinator.abort();
+    while !cluster.coordinator.is_finished() {
+        sleep(Duration::from_millis(5)).await;
+    }
+    let query = |sql| cluster.post(0, "/v1/sql", "application/sql", sql);
+    let replies = tokio::join!(
+        query("TABLE v"),
+        query("SELECT n FROM t WHERE n = 1"),
+        cluster.get(0, "/v1/fetch?views=v"),
+        cluster.get(0, &resume)
+    );
+    assert_eq!(<[_; 4]>::from(replies).map(|(status, _)| status), [503; 4]);
+}
