@@ -115,6 +115,9 @@ class Broker:
 
     def records(self, topic):
         """The id, key and value of each record. Those of one partition are in order."""
+        return [(dict(it.headers())["freshet-id"].decode() if it.headers() else None, it.key(), it.value()) for it in self.messages(topic)]
+
+    def messages(self, topic):
         settings = {"bootstrap.servers": self.address, "group.id": "test", "enable.partition.eof": True}
         consumer = confluent_kafka.Consumer(settings | {"enable.auto.commit": False, "fetch.wait.max.ms": 20})
         found, records, deadline = consumer.list_topics(timeout=30).topics.get(topic), [], time() + 60
@@ -124,7 +127,7 @@ class Broker:
             assert time() < deadline, f"{topic} can't be read"
             for record in consumer.consume(1000, 0.05):
                 if not record.error():
-                    records.append((dict(record.headers())["freshet-id"].decode() if record.headers() else None, record.key(), record.value()))
+                    records.append(record)
                 elif record.error().code() == confluent_kafka.KafkaError._PARTITION_EOF:
                     unread.discard(record.partition())
         consumer.close()

@@ -14,8 +14,8 @@ use futures::future::BoxFuture;
 use crate::sql::Running;
 use crate::{Gateway, Planner, Result};
 
-/// Checks that the destination of the sink with this name can take its rows. It leaves the destination as it was.
-pub type Check = dyn Fn(String, Sink) -> BoxFuture<'static, Result<()>> + Send + Sync;
+/// Checks that the destination of the named one of these sinks can take its rows. It leaves the destination as it was.
+pub type Check = dyn Fn(String, Sinks) -> BoxFuture<'static, Result<()>> + Send + Sync;
 
 /// What the crate `sinks` tells a gateway.
 #[derive(Default)]
@@ -63,10 +63,10 @@ impl Gateway {
         if after.stages_request() {
             after = running.compute(move || Ok(freshet_sql::swap(&mut after).map(|()| after)?)).await?;
         }
-        for (name, sink) in after.sinks.by_name.into_iter().filter(|(_, sink)| sink.run.is_ok()) {
+        for (name, sink) in after.sinks.by_name.iter().filter(|(_, sink)| sink.run.is_ok()) {
             let is_same = |old: &Sink| (old.run, &old.settings.destination) == (sink.run, &sink.settings.destination);
-            if !before.catalog.sinks.by_name.get(&name).is_some_and(is_same) {
-                check(name, sink).await?;
+            if !before.catalog.sinks.by_name.get(name).is_some_and(is_same) {
+                check(name.clone(), after.sinks.clone()).await?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use freshet_gateway::{Error, Kind};
-use freshet_plan::{Sink, SinkDestination, SinkRun};
+use freshet_plan::{Sink, SinkDestination, SinkRun, Sinks};
 use freshet_sources::Context;
 use freshet_sql::Condition;
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,9 @@ use crate::lease::Progress;
 use crate::{kafka, parquet, postgres, webhook};
 
 /// How long a statement waits for a destination to be checked.
-const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
+pub const CHECK_TIME_MAX: Duration = Duration::from_secs(20);
+/// How often a sink that has nothing to send looks whether its destination has been replaced.
+pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 /// An open connection to a destination. After an error it is dropped, and another goes on from the [`Target::progress`].
 /// Opening one brings that progress up to what the destination has.
@@ -38,11 +40,20 @@ pub struct Target<'a> {
 
 /// What a destination stores with each commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Receipt {
+pub struct Receipt<T = ()> {
     pub cluster: String,
     pub run: u32,
     pub commits: u64,
     pub position: Position,
+    /// What the sink knows its table or topic by. The receipts of sinks from format 3 lack it.
+    pub destination: Option<T>,
+}
+
+impl<T> Receipt<T> {
+    /// A name for its run that no run of any cluster shares.
+    pub fn writer(&self) -> String {
+        format!("{}-{}", self.cluster, self.run)
+    }
 }
 
 impl Target<'_> {
@@ -50,9 +61,9 @@ impl Target<'_> {
         self.context.gateway.uplink.store().cluster_id().to_string()
     }
 
-    /// A name for the run that no run of any cluster shares.
+    /// As [`Receipt::writer`].
     pub fn writer(&self) -> String {
-        format!("{}-{}", self.cluster(), self.run.number)
+        self.receipt(Position::default(), ()).writer()
     }
 
     pub fn known(&self) -> Progress {
@@ -60,20 +71,27 @@ impl Target<'_> {
     }
 
     /// The receipt for the next commit.
-    pub fn receipt(&self, position: Position) -> Receipt {
-        Receipt { cluster: self.cluster(), run: self.run.number, commits: self.known().commits + 1, position }
+    pub fn receipt<T>(&self, position: Position, destination: T) -> Receipt<T> {
+        let (commits, destination) = (self.known().commits + 1, Some(destination));
+        Receipt { cluster: self.cluster(), run: self.run.number, commits, position, destination }
     }
 
     pub fn advance(&self, position: Position, commits: u64) {
         self.progress.lock().unwrap().advance(position, commits);
     }
 
-    fn is_own(&self, receipt: &Receipt) -> bool {
+    /// The name of the other one of these sinks that has left the receipt.
+    pub fn other_sink_of<'s, T>(&self, receipt: &Receipt<T>, sinks: &'s Sinks) -> Option<&'s str> {
+        let (name, _) = sinks.by_name.iter().find(|(_, sink)| sink.run.is_ok_and(|run| run.number == receipt.run))?;
+        (receipt.cluster == self.cluster() && name != self.name).then_some(name)
+    }
+
+    pub fn is_own<T>(&self, receipt: &Receipt<T>) -> bool {
         receipt.cluster == self.cluster() && receipt.run == self.run.number
     }
 
     /// Fails if another run has taken the destination over. A run that has never committed may do that itself.
-    pub fn check_not_superseded(&self, found: Option<&Receipt>) -> Result<()> {
+    pub fn check_not_superseded<T>(&self, found: Option<&Receipt<T>>) -> Result<()> {
         let Some(other) = found.filter(|receipt| !self.is_own(receipt)) else { return Ok(()) };
         let is_successor = other.cluster == self.cluster() && other.run > self.run.number;
         let may_take_over = self.known().commits == 0 && !is_successor;
@@ -82,7 +100,7 @@ impl Target<'_> {
     }
 
     /// Goes on from the newest receipt in the destination.
-    pub fn resume_from(&self, found: Option<&Receipt>) -> Result<()> {
+    pub fn resume_from<T>(&self, found: Option<&Receipt<T>>) -> Result<()> {
         self.check_not_superseded(found)?;
         let own = found.filter(|receipt| self.is_own(receipt));
         let (position, commits) = own.map(|receipt| (receipt.position, receipt.commits)).unwrap_or_default();
@@ -93,10 +111,14 @@ impl Target<'_> {
     }
 }
 
+/// An error that a statement reports with its own SQLSTATE. A sink that waits for it shows only the message.
+pub fn refusal(condition: Condition, message: String, hint: &'static str) -> anyhow::Error {
+    Error::from(freshet_sql::Error::new(condition, message)).hint(hint).into()
+}
+
 /// An error that a statement reports as a column that does not fit.
 pub fn mismatch(message: String) -> anyhow::Error {
-    let error = freshet_sql::Error::new(Condition::DATATYPE_MISMATCH, message);
-    Error::from(error).hint("Change the view's columns, or the destination's.").into()
+    refusal(Condition::DATATYPE_MISMATCH, message, "Change the view's columns, or the destination's.")
 }
 
 /// Fails if a view has a column of a name that the destination adds.
@@ -108,14 +130,15 @@ pub fn check_names_are_free(sink: &Sink, added: &[&str]) -> Result<()> {
 }
 
 /// As [`freshet_gateway::sinks::Check`].
-pub async fn check(context: Context, name: String, sink: Sink) -> Result<(), Error> {
+pub async fn check(context: Context, name: String, sinks: Sinks) -> Result<(), Error> {
+    let sink = &sinks.by_name[&name];
     let (run, progress) = (sink.run.expect("a halted sink is not checked"), &Mutex::default());
-    let target = &Target { context: &context, name: &name, sink: &sink, run, progress };
+    let target = &Target { context: &context, name: &name, sink, run, progress };
     let check = async {
         match &sink.settings.destination {
             SinkDestination::Webhook(to) => webhook::Webhook::open(target, to).await?.check().await,
-            SinkDestination::Postgres(to) => postgres::check(target, to).await,
-            SinkDestination::Kafka(to) => kafka::check(target, to).await,
+            SinkDestination::Postgres(to) => postgres::check(target, to, &sinks).await,
+            SinkDestination::Kafka(to) => kafka::check(target, to, &sinks).await,
             SinkDestination::Parquet(to) => parquet::check(target, to).await,
         }
     };

@@ -10,6 +10,7 @@ mod events;
 mod json;
 mod kafka;
 mod lease;
+mod panics;
 mod parquet;
 mod postgres;
 mod runner;
@@ -51,7 +52,7 @@ pub fn start(gateway: Gateway, secrets: Option<PathBuf>) -> io::Result<impl Futu
     let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_THREAD);
     let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("sinks").enable_all().build()?;
     let context = Context::new(&gateway, &secrets);
-    let check: Arc<Check> = Arc::new(move |name, sink| Box::pin(destination::check(context.clone(), name, sink)));
+    let check: Arc<Check> = Arc::new(move |name, sinks| Box::pin(destination::check(context.clone(), name, sinks)));
     gateway.sinks.check.get_or_init(|| Arc::downgrade(&check));
     let (supervisor, threads) = (runtime.spawn(supervise(gateway, secrets)), Threads(Some(runtime)));
     Ok(async move {
@@ -79,7 +80,7 @@ async fn supervise(gateway: Gateway, secrets: Option<PathBuf>) {
         for (number, (name, sink)) in wanted {
             let (definition, _) = running.entry(number).or_insert_with(|| {
                 let (definition, definitions) = watch::channel(sink.clone());
-                let run = runner::run(Context::new(&gateway, &secrets), name.clone(), number, definitions);
+                let run = run(gateway.clone(), secrets.clone(), name.clone(), number, definitions);
                 (definition, AbortOnDropHandle::new(tokio::spawn(run)))
             });
             if !is_sent_alike(&definition.borrow(), sink) {
@@ -87,6 +88,24 @@ async fn supervise(gateway: Gateway, secrets: Option<PathBuf>) {
             }
         }
     }
+}
+
+async fn run(
+    gateway: Gateway,
+    secrets: Option<PathBuf>,
+    name: String,
+    number: u32,
+    definitions: watch::Receiver<Sink>,
+) {
+    let context = Context::new(&gateway, &secrets);
+    let problem =
+        |message: &str| format!("{}is waiting: it has met a bug of Freshet: {message}", problem_prefix(&name));
+    panics::restarting(
+        || runner::run(Context::new(&gateway, &secrets), name.clone(), number, definitions.clone()),
+        || gateway.sinks.reports.lock().unwrap().get(&number).copied().unwrap_or_default().sent,
+        |panic| context.report(Vec::from_iter(panic.map(problem))),
+    )
+    .await
 }
 
 /// Whether two definitions of one run differ at most in the ids of their views, which concern only the workers.

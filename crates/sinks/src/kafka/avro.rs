@@ -26,6 +26,17 @@ pub struct Avro<'a> {
     schemas: [(u32, Schema); 2],
 }
 
+/// What precedes a datum of the schema with this id.
+pub fn frame(schema: u32) -> Vec<u8> {
+    [&[0], &schema.to_be_bytes()[..]].concat()
+}
+
+/// The id of a key's or a value's schema, and its datum. `None` if it is JSON.
+pub fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (id, datum) = bytes.strip_prefix(&[0])?.split_first_chunk()?;
+    Some((u32::from_be_bytes(*id), datum))
+}
+
 /// A type that Avro lacks becomes PostgreSQL's text. So does a `numeric`, which must not be rounded.
 fn avro_type(ty: Type) -> Json {
     let logical = |base: &str, name: &str| json!({"type": base, "logicalType": name});
@@ -132,6 +143,10 @@ impl<'a> Avro<'a> {
         })
     }
 
+    pub fn key_schema(&self) -> u32 {
+        self.schemas[0].0
+    }
+
     pub fn encoder(&self, chunk: &Chunk) -> Result<impl Fn(Content) -> Result<Vec<u8>>> {
         let [keys, values] = self
             .schemas
@@ -140,7 +155,7 @@ impl<'a> Avro<'a> {
         let (keys, values) = (keys?, values?);
         Ok(move |content: Content| {
             let (id, writer) = if matches!(content, Content::Key(_)) { &keys } else { &values };
-            let mut out = [&[0], &id.to_be_bytes()[..]].concat();
+            let mut out = frame(*id);
             writer.write_value_ref(&mut out, &self.datum(chunk, content))?;
             Ok(out)
         })

@@ -1,16 +1,17 @@
 //! Connects to the brokers with librdkafka, whose calls block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use freshet_plan::KafkaSink;
-use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
 use rdkafka::client::Client;
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, DeliveryResult};
+use rdkafka::metadata::Metadata;
 use rdkafka::producer::ProducerContext;
 use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 
@@ -43,7 +44,13 @@ impl ProducerContext for LastError {
     type DeliveryOpaque = ();
 
     fn delivery(&self, outcome: &DeliveryResult, (): ()) {
-        if let Err((error, _)) = outcome {
+        // Once a record has failed, all that wait behind it are purged, which tells nothing.
+        if let Err((error, _)) = outcome
+            && !matches!(
+                error.rdkafka_error_code(),
+                Some(RDKafkaErrorCode::PurgeQueue | RDKafkaErrorCode::PurgeInflight)
+            )
+        {
             self.0.lock().unwrap().get_or_insert_with(|| error.to_string());
         }
     }
@@ -57,7 +64,7 @@ pub struct Brokers {
 }
 
 /// The sink's settings, with its secrets as they are now.
-async fn settings(target: &Target<'_>, to: &KafkaSink) -> Result<BTreeMap<String, String>> {
+pub async fn settings(target: &Target<'_>, to: &KafkaSink) -> Result<BTreeMap<String, String>> {
     let mut settings = to.settings.clone();
     for (setting, secret) in &to.secrets {
         settings.insert(setting.clone(), target.context.secret(secret).await.map_err(anyhow::Error::msg)?);
@@ -123,12 +130,34 @@ impl Brokers {
         Ok(consumer)
     }
 
-    /// The numbers of a topic's partitions. There are none if it does not exist.
-    pub fn partitions(&self, topic: &str) -> Result<Vec<i32>> {
+    fn metadata(&self, topic: &str) -> Result<Metadata> {
         let consumer = self.consumer("read_committed")?;
         // Errors are reported only to a consumer that is polled.
-        let metadata =
-            consumer.fetch_metadata(Some(topic), METADATA_WAIT_MAX).inspect_err(|_| _ = consumer.poll(POLL_WAIT))?;
+        Ok(consumer.fetch_metadata(Some(topic), METADATA_WAIT_MAX).inspect_err(|_| _ = consumer.poll(POLL_WAIT))?)
+    }
+
+    /// The hosts and ports that the brokers give as their own.
+    pub fn addresses(&self, topic: &str) -> Result<BTreeSet<(String, i32)>> {
+        Ok(self.metadata(topic)?.brokers().iter().map(|it| (it.host().to_owned(), it.port())).collect())
+    }
+
+    fn admin(&self) -> Result<AdminClient<LastError>> {
+        let admin: AdminClient<_> = self.config.create_with_context(self.last_error.clone())?;
+        self.authorize(admin.inner())?;
+        Ok(admin)
+    }
+
+    /// A topic's limit on a batch of records. `None` if the brokers do not tell, as without the permission `DescribeConfigs`.
+    pub async fn batch_bytes_max(&self, topic: &str) -> Option<usize> {
+        let (admin, options) = (self.admin().ok()?, AdminOptions::new().request_timeout(Some(METADATA_WAIT_MAX)));
+        let topic = ResourceSpecifier::Topic(topic);
+        let described = admin.describe_configs([&topic], &options);
+        described.await.ok()?.pop()?.ok()?.get("max.message.bytes")?.value.as_ref()?.parse().ok()
+    }
+
+    /// The numbers of a topic's partitions. There are none if it does not exist.
+    pub fn partitions(&self, topic: &str) -> Result<Vec<i32>> {
+        let metadata = self.metadata(topic)?;
         let found = metadata.topics().first().context("the broker has left out the topic")?;
         match found.error().map(RDKafkaErrorCode::from) {
             None | Some(RDKafkaErrorCode::UnknownTopicOrPartition) => {
@@ -153,8 +182,7 @@ impl Brokers {
         let topic =
             NewTopic { config: settings.to_vec(), ..NewTopic::new(name, partitions, TopicReplication::Fixed(-1)) };
         let options = AdminOptions::new().request_timeout(Some(WAIT_MAX)).validate_only(only_checks);
-        let admin: AdminClient<_> = self.config.create_with_context(self.last_error.clone())?;
-        self.authorize(admin.inner())?;
+        let admin = self.admin()?;
         let created = admin.create_topics([&topic], &options);
         match created.await?.pop() {
             Some(Err((_, code))) if code != RDKafkaErrorCode::TopicAlreadyExists => {
@@ -164,33 +192,40 @@ impl Brokers {
         }
     }
 
-    /// Visits a topic's committed records. Unless it `waits` for the open transactions, it ends before the oldest of them.
-    pub fn read_topic(
+    pub fn reader(&self) -> Result<Reader> {
+        Ok(Reader { consumer: self.consumer("read_committed")?, ends: self.consumer("read_uncommitted")? })
+    }
+}
+
+pub struct Reader {
+    consumer: BaseConsumer<LastError>,
+    /// A reader of committed records would be told of an end before the oldest open transaction.
+    ends: BaseConsumer<LastError>,
+}
+
+impl Reader {
+    /// Visits a partition's committed records. Unless it `waits` for the open transactions, it ends before the oldest of them.
+    pub fn read(
         &self,
         topic: &str,
+        partition: i32,
         waits: bool,
         mut visit: impl FnMut(&BorrowedMessage) -> Result<()>,
     ) -> Result<()> {
-        // A reader of committed records would be told of an end before the oldest open transaction.
-        let (consumer, ends) = (self.consumer("read_committed")?, self.consumer("read_uncommitted")?);
-        let partitions = self.partitions(topic)?;
-        ensure!(!partitions.is_empty(), "the topic {topic} does not exist yet");
-        for partition in partitions {
-            let (end, began) = (ends.fetch_watermarks(topic, partition, WAIT_MAX)?.1, Instant::now());
-            while waits && consumer.fetch_watermarks(topic, partition, WAIT_MAX)?.1 < end {
-                ensure!(began.elapsed() < WAIT_MAX, "another producer's transaction is open in the topic {topic}");
-                std::thread::sleep(POLL_WAIT);
-            }
-            let mut assignment = TopicPartitionList::new();
-            assignment.add_partition_offset(topic, partition, Offset::Beginning)?;
-            consumer.assign(&assignment)?;
-            loop {
-                match consumer.poll(WAIT_MAX).with_context(|| format!("the topic {topic} can't be read"))? {
-                    Err(KafkaError::PartitionEOF(ended)) if ended == partition => break,
-                    record => visit(&record?)?,
-                }
+        let Reader { consumer, ends } = self;
+        let (end, began) = (ends.fetch_watermarks(topic, partition, WAIT_MAX)?.1, Instant::now());
+        while waits && consumer.fetch_watermarks(topic, partition, WAIT_MAX)?.1 < end {
+            ensure!(began.elapsed() < WAIT_MAX, "another producer's transaction is open in the topic {topic}");
+            std::thread::sleep(POLL_WAIT);
+        }
+        let mut assignment = TopicPartitionList::new();
+        assignment.add_partition_offset(topic, partition, Offset::Beginning)?;
+        consumer.assign(&assignment)?;
+        loop {
+            match consumer.poll(WAIT_MAX).with_context(|| format!("the topic {topic} can't be read"))? {
+                Err(KafkaError::PartitionEOF(ended)) if ended == partition => return Ok(()),
+                record => visit(&record?)?,
             }
         }
-        Ok(())
     }
 }

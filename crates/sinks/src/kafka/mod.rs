@@ -5,27 +5,33 @@
 //!
 //! Each topic has its own topic of receipts. An open transaction hides all later records of its partitions, so sinks that
 //! shared one would wait for each other's failures.
+//!
+//! A rewrite sends its snapshot first. It then deletes the keys whose last record is still that of an earlier run.
 
 mod avro;
 mod client;
 mod oauth;
 mod records;
+mod stale_keys;
+mod topic;
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use freshet_plan::{KafkaSink, SinkStart};
+use freshet_plan::{KafkaSink, SinkStart, Sinks};
 use rdkafka::Message;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer, ThreadedProducer};
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use self::client::{Brokers, LastError, WAIT_MAX};
-use self::records::{Encoder, Record};
-use crate::destination::{Destination, Receipt, Target};
+use self::records::{Encoder, ID_HEADER, Record};
+use self::topic::{Partitioner, Topic, TopicClient};
+use crate::destination::{Destination, IDLE_CHECK_INTERVAL, Receipt, Target};
 use crate::events::{Chunk, Position};
 
 /// Only closed segments are compacted, and a takeover reads the whole topic.
@@ -33,10 +39,21 @@ const RECEIPTS_SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("s
 /// A long span is committed in parts of this duration, since the brokers abort a transaction after a minute.
 const TRANSACTION_TIME: Duration = Duration::from_secs(5);
 const QUEUE_WAIT: Duration = Duration::from_millis(2);
-/// A rewrite deletes the topic's keys in transactions of this size.
-const STALE_KEYS_BYTES_MAX: usize = 16 << 20;
-/// What a remembered key takes beside its bytes.
-const KEY_BYTES: usize = 64;
+/// A topic's limit is on whole batches, so they get half of it, up to this size.
+const BATCH_BYTES_MAX: usize = 500_000;
+/// The size where that limit is not known. It is the default of Java's clients.
+const BATCH_BYTES_SAFE: usize = 16 << 10;
+
+/// What a receipt says about the topic.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Written {
+    topic: Topic,
+    partitioner: Partitioner,
+    /// As [`Encoder::key_schema`].
+    key_schema: Option<u32>,
+    /// Whether keys of earlier runs are yet to be deleted.
+    has_stale_keys: bool,
+}
 
 pub struct Kafka<'a> {
     target: &'a Target<'a>,
@@ -46,6 +63,14 @@ pub struct Kafka<'a> {
     encoder: Encoder<'a>,
     /// When the open transaction began.
     transaction: Option<Instant>,
+    topic_client: TopicClient,
+    written: Written,
+    /// Whether the last receipt has that.
+    is_recorded: bool,
+    /// When the topic was last compared with it.
+    checked: Instant,
+    /// That of the last event which was sent.
+    position: Position,
 }
 
 /// The sink's transactional id, and the key of its receipts. A restored cluster has the same, and so fences the original.
@@ -71,19 +96,23 @@ async fn create_topics(target: &Target<'_>, to: &KafkaSink, only_checks: bool) -
     Ok(brokers)
 }
 
-pub async fn check(target: &Target<'_>, to: &KafkaSink) -> Result<()> {
+pub async fn check(target: &Target<'_>, to: &KafkaSink, sinks: &Sinks) -> Result<()> {
     records::check(target, to).await?;
-    create_topics(target, to, true).await.map(drop)
+    create_topics(target, to, true).await?;
+    topic::check_is_free(target, to, sinks).await
 }
 
-async fn last_receipt(brokers: &Brokers, target: &Target<'_>, topic: &str, waits: bool) -> Result<Option<Receipt>> {
-    let (key, receipts) = (identity(target, topic), receipts_topic(topic));
+/// The last receipt of each sink that has written to the topic, by its [`identity`].
+async fn last_receipts(brokers: &Brokers, topic: &str, waits: bool) -> Result<BTreeMap<Vec<u8>, Receipt<Written>>> {
+    let receipts = receipts_topic(topic);
     let read = move |brokers: &Brokers| {
-        let mut last = None;
-        brokers.read_topic(&receipts, waits, |record| {
-            if record.key() == Some(key.as_bytes()) {
-                last = record.payload().map(serde_json::from_slice).transpose()?;
-            }
+        let mut last = BTreeMap::new();
+        brokers.reader()?.read(&receipts, 0, waits, |record| {
+            let key = record.key().unwrap_or_default();
+            match record.payload() {
+                Some(receipt) => last.insert(key.to_vec(), serde_json::from_slice(receipt)?),
+                None => last.remove(key),
+            };
             Ok(())
         })?;
         Ok(last)
@@ -94,30 +123,85 @@ async fn last_receipt(brokers: &Brokers, target: &Target<'_>, topic: &str, waits
 impl<'a> Kafka<'a> {
     pub async fn open(target: &'a Target<'a>, to: &'a KafkaSink) -> Result<Self> {
         let (brokers, identity) = (create_topics(target, to, false).await?, identity(target, &to.topic));
+        // Of two sinks that turn out to share a topic, the later one waits.
+        let mut older = target.context.gateway.delivery.catalogs().held().catalog.sinks.clone();
+        older.by_name.retain(|_, sink| sink.run.is_ok_and(|run| run.number < target.run.number));
+        topic::check_is_free(target, to, &older).await?;
         let encoder = Encoder::new(target, to).await?;
         let mut config = brokers.config.clone();
         config.set("transactional.id", &identity).set("compression.type", "lz4").set("linger.ms", "20");
-        // The partitioner is that of Java's clients, so that the topic can be joined with theirs.
-        config.set("partitioner", "murmur2_random").set("queue.buffering.max.kbytes", "32768");
+        let batch_bytes = brokers.batch_bytes_max(&to.topic).await.map(|limit| (limit / 2).clamp(1, BATCH_BYTES_MAX));
+        config.set("batch.size", batch_bytes.unwrap_or(BATCH_BYTES_SAFE).to_string());
         // The topic's own limit decides which records are too large.
-        config.set("message.max.bytes", "16777216").set("batch.size", "500000");
+        config.set("message.max.bytes", "16777216").set("queue.buffering.max.kbytes", "32768");
         let producer: Arc<ThreadedProducer<_>> = Arc::new(config.create_with_context(brokers.last_error.clone())?);
         brokers.authorize(producer.client())?;
-        let mut kafka = Kafka { target, to, brokers, producer, encoder, transaction: None };
         // A run that another has taken over from must not fence that one in turn.
-        target.check_not_superseded(last_receipt(&kafka.brokers, target, &to.topic, false).await?.as_ref())?;
-        kafka.call(|producer| producer.init_transactions(WAIT_MAX)).await?;
-        let receipt = last_receipt(&kafka.brokers, target, &to.topic, true).await?;
-        target.resume_from(receipt.as_ref())?;
-        let has_stale_keys = match target.run.start {
-            SinkStart::Now => false,
-            SinkStart::Snapshot => receipt.is_some() && target.sink.settings.is_keyed(),
-            SinkStart::Rewrite => true,
+        target.check_not_superseded(last_receipts(&brokers, &to.topic, false).await?.get(identity.as_bytes()))?;
+        let starting = producer.clone();
+        brokers.run(move |_| Ok(starting.init_transactions(WAIT_MAX)?)).await?;
+        let receipts = last_receipts(&brokers, &to.topic, true).await?;
+        let receipt = receipts.get(identity.as_bytes());
+        target.resume_from(receipt)?;
+
+        let mut topic_client = TopicClient::new(target, to).await?;
+        let (topic, key_schema) = (topic_client.describe(target, to).await?, encoder.key_schema());
+        let recorded = receipt.filter(|it| target.is_own(it)).and_then(|it| it.destination.clone());
+        let (is_recorded, is_keyed) = (recorded.is_some(), target.sink.settings.is_keyed());
+        let written = recorded.unwrap_or_else(|| {
+            let mut earlier = receipt.into_iter().chain(receipts.values()).filter_map(|it| it.destination.as_ref());
+            let inherited = earlier.find(|it| is_keyed && topic.continues(&it.topic)).map(|it| it.partitioner);
+            let partitioner = inherited.unwrap_or(Partitioner { partitions: topic.partitions, key_schema });
+            let has_stale_keys = match target.run.start {
+                SinkStart::Now => false,
+                SinkStart::Snapshot => receipt.is_some() && is_keyed,
+                SinkStart::Rewrite => true,
+            };
+            Written { topic, partitioner, key_schema, has_stale_keys: has_stale_keys && target.known().commits == 0 }
+        });
+        let (checked, position, transaction) = (Instant::now(), target.known().position, None);
+        let mut kafka = Kafka {
+            target,
+            to,
+            brokers,
+            producer,
+            encoder,
+            transaction,
+            topic_client,
+            written,
+            is_recorded,
+            checked,
+            position,
         };
-        if has_stale_keys && target.known().commits == 0 {
-            kafka.delete_all_keys().await?;
+        kafka.check_topic().await?;
+        if kafka.written.has_stale_keys && target.known().commits == 0 {
+            // A row of the snapshot would not replace these. Their tombstones must come before it, or readers would delete it.
+            let partitioner = kafka.written.partitioner;
+            let is_unreachable = move |partition, key: &[u8]| {
+                partition != partitioner.partition(key) || avro::unframe(key).map(|(id, _)| id) != key_schema
+            };
+            kafka.delete_stale_keys(is_unreachable).await?;
         }
         Ok(kafka)
+    }
+
+    /// Fails if further records would not continue those that the topic has been sent.
+    async fn check_topic(&mut self) -> Result<()> {
+        const REMEDY: &str = "Drop the sink and create it again";
+        let (topic, written) = (self.topic_client.describe(self.target, self.to).await?, &self.written);
+        ensure!(topic.continues(&written.topic), "its topic has been replaced by another of the same name. {REMEDY}");
+        if self.target.sink.settings.is_keyed() {
+            ensure!(
+                topic.partitions == written.topic.partitions,
+                "its topic has gained partitions. {REMEDY}. The keys stay in their partitions unless you delete the topic too"
+            );
+            ensure!(
+                self.encoder.key_schema() == written.key_schema,
+                "the registry has given its keys' schema another id, so new records would not replace old ones. {REMEDY}"
+            );
+        }
+        self.checked = Instant::now();
+        Ok(())
     }
 
     async fn call(&self, call: fn(&ThreadedProducer<LastError>) -> Result<(), KafkaError>) -> Result<()> {
@@ -162,29 +246,25 @@ impl<'a> Kafka<'a> {
         self.call(|producer| producer.commit_transaction(WAIT_MAX)).await
     }
 
-    /// Writes a tombstone for each key that has a value. It writes no receipt, since doing it again is harmless.
-    async fn delete_all_keys(&mut self) -> Result<()> {
+    /// Writes a tombstone for each such key whose last record is a row of an earlier run of this sink. It writes no
+    /// receipt, since doing it again is harmless.
+    async fn delete_stale_keys(&mut self, is_wanted: impl Fn(i32, &[u8]) -> bool + Send + 'static) -> Result<()> {
         let ((found, mut lists), topic, brokers) = (mpsc::channel(1), self.to.topic.clone(), self.brokers.clone());
+        let mut others = last_receipts(&brokers, &topic, true).await?;
+        others.remove(identity(self.target, &topic).as_bytes());
+        let spared = Vec::from_iter(others.values().map(Receipt::writer).chain([self.target.writer()]));
         let read = brokers.run(move |brokers| {
-            let (mut keys, mut bytes) = (HashSet::new(), 0);
-            brokers.read_topic(&topic, true, |record| {
-                match (record.key(), record.payload()) {
-                    (Some(key), Some(_)) if keys.insert(key.to_vec()) => bytes += KEY_BYTES + key.len(),
-                    (Some(key), None) if keys.remove(key) => bytes -= KEY_BYTES + key.len(),
-                    _ => {}
-                }
-                if bytes > STALE_KEYS_BYTES_MAX {
-                    found.blocking_send(std::mem::take(&mut keys))?;
-                    bytes = 0;
-                }
-                Ok(())
-            })?;
-            Ok(found.blocking_send(keys)?)
+            stale_keys::find(brokers, &topic, &spared, is_wanted, |partition, keys| {
+                Ok(found.blocking_send((partition, keys))?)
+            })
         });
         let delete = async move {
-            while let Some(keys) = lists.recv().await {
+            while let Some((partition, keys)) = lists.recv().await {
                 for key in keys {
-                    self.send(BaseRecord::to(&self.to.topic).key(&key[..])).await?;
+                    self.send(BaseRecord::to(&self.to.topic).partition(partition).key(&key[..])).await?;
+                    if self.is_commit_due() {
+                        self.end_transaction().await?;
+                    }
                 }
                 self.end_transaction().await?;
             }
@@ -192,29 +272,50 @@ impl<'a> Kafka<'a> {
         };
         tokio::try_join!(read, delete).map(drop)
     }
+
+    fn is_commit_due(&self) -> bool {
+        self.transaction.is_some_and(|began| began.elapsed() > TRANSACTION_TIME)
+    }
+
+    async fn commit_with_receipt(&mut self, position: Position) -> Result<()> {
+        self.check_topic().await?;
+        let (key, receipt) =
+            (identity(self.target, &self.to.topic), self.target.receipt(position, self.written.clone()));
+        let (receipts, value) = (receipts_topic(&self.to.topic), serde_json::to_vec(&receipt)?);
+        self.send(BaseRecord::to(&receipts).partition(0).key(key.as_bytes()).payload(&value[..])).await?;
+        self.end_transaction().await?;
+        self.is_recorded = true;
+        self.target.advance(position, receipt.commits);
+        Ok(())
+    }
 }
 
 impl Destination for Kafka<'_> {
     async fn write(&mut self, chunk: &Chunk<'_>) -> Result<()> {
         for Record { id, key, value } in self.encoder.encode(chunk)? {
-            let headers = OwnedHeaders::new_with_capacity(1).insert(Header { key: "freshet-id", value: Some(&id) });
-            let record = BaseRecord::to(&self.to.topic).headers(headers);
-            self.send(BaseRecord { key: key.as_deref(), payload: value.as_deref(), ..record }).await?;
+            let headers = OwnedHeaders::new_with_capacity(1).insert(Header { key: ID_HEADER, value: Some(&id) });
+            let (record, key) = (BaseRecord::to(&self.to.topic).headers(headers), key.as_deref());
+            let partition = key.map(|key| self.written.partitioner.partition(key));
+            self.send(BaseRecord { key, partition, payload: value.as_deref(), ..record }).await?;
         }
-        let is_due = self.transaction.is_some_and(|began| began.elapsed() > TRANSACTION_TIME);
-        if is_due { self.commit(chunk.end()).await } else { Ok(()) }
+        self.position = chunk.end();
+        if self.is_commit_due() { self.commit_with_receipt(self.position).await } else { Ok(()) }
     }
 
     async fn commit(&mut self, position: Position) -> Result<()> {
-        // The first commit takes the topic over, even if the view is empty.
-        if self.transaction.is_none() && self.target.known().commits > 0 {
-            return Ok(());
+        if self.written.has_stale_keys {
+            // The first span has the whole snapshot. It does not count as sent until the keys that it lacks are gone.
+            self.commit_with_receipt(self.position).await?;
+            self.delete_stale_keys(|_, _| true).await?;
+            (self.written.has_stale_keys, self.is_recorded) = (false, false);
         }
-        let (key, receipt) = (identity(self.target, &self.to.topic), self.target.receipt(position));
-        let (receipts, value) = (receipts_topic(&self.to.topic), serde_json::to_vec(&receipt)?);
-        self.send(BaseRecord::to(&receipts).partition(0).key(key.as_bytes()).payload(&value[..])).await?;
-        self.end_transaction().await?;
-        self.target.advance(position, receipt.commits);
-        Ok(())
+        // The first commit takes the topic over, even if the view is empty.
+        if self.transaction.is_some() || !self.is_recorded {
+            self.commit_with_receipt(position).await
+        } else if self.checked.elapsed() > IDLE_CHECK_INTERVAL {
+            self.check_topic().await
+        } else {
+            Ok(())
+        }
     }
 }

@@ -13,6 +13,8 @@ use crate::json::Members;
 
 /// The field that says whether a row came (1) or went (-1).
 pub const DIFF: &str = "_diff";
+/// The header that has an event's id.
+pub const ID_HEADER: &str = "freshet-id";
 
 pub struct Record {
     pub id: String,
@@ -88,6 +90,11 @@ impl<'a> Encoder<'a> {
             view: serde_json::to_string(&view.name)?,
             avro,
         })
+    }
+
+    /// The registry's id for the schema of the keys, if they are in Avro.
+    pub fn key_schema(&self) -> Option<u32> {
+        self.avro.as_ref().map(Avro::key_schema)
     }
 
     pub fn encode(&self, chunk: &Chunk) -> Result<Vec<Record>> {

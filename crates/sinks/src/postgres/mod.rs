@@ -1,27 +1,32 @@
 //! Keeps tables of PostgreSQL equal to views, or appends the views' new rows to them.
 //!
 //! One transaction changes all of a sink's tables, and their rows in `freshet_sinks`. It begins by locking those rows and
-//! comparing their receipts with the one that this gateway last saw, so no span is applied twice.
+//! comparing their receipts with the one that this gateway last saw, so no span is applied twice. The receipts also tell
+//! whether the tables are still the same, and whose rows they hold: see [`contents`].
 
+mod contents;
 mod table;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use freshet_plan::{PostgresSink, SinkStart, SinkView};
+use freshet_plan::{PostgresSink, SinkStart, Sinks};
+use freshet_sql::Condition;
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::contents::Contents;
 use self::table::{Table, create_table};
-use crate::destination::{Destination, Receipt, Target};
+use crate::destination::{CHECK_TIME_MAX, Destination, IDLE_CHECK_INTERVAL, Receipt, Target, refusal};
 use crate::events::{Chunk, Position};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 /// A commit must be durable before the backlog is deleted, and a frozen gateway must not hold its locks for long. The
 /// staging tables have no statistics, so the planner is kept from scanning a large table for a few keys.
 const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET TimeZone = 'UTC'; \
+    SET extra_float_digits = 3; SET bytea_output = 'hex'; \
     SET search_path = pg_catalog; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = '20s'; \
     SET lock_timeout = '30s'; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_seqscan = off; SET jit = off; \
     SET default_transaction_isolation = 'read committed'; SET client_min_messages = error; SET row_security = off; \
@@ -35,27 +40,50 @@ pub struct Postgres<'a> {
     receipts: String,
     tables: Vec<Table<'a>>,
     is_in_transaction: bool,
+    /// When the tables were last compared with their receipts.
+    checked: Instant,
 }
 
-/// Does all that a first transaction does, and rolls it back.
-pub async fn check(target: &Target<'_>, to: &PostgresSink) -> Result<()> {
+/// Does all that a first transaction does, and rolls it back. `sinks` are all of the cluster's, as the statement leaves them.
+pub async fn check(target: &Target<'_>, to: &PostgresSink, sinks: &Sinks) -> Result<()> {
     let mut postgres = Postgres::prepare(target, to).await?;
     let receipts = postgres.lock_receipts().await?;
-    for (table, receipt) in postgres.tables.iter_mut().zip(receipts) {
-        let would_delete =
-            receipt.is_none() && target.sink.settings.is_keyed() && target.run.start == SinkStart::Snapshot;
-        table.check(&postgres.client, would_delete).await?;
+    postgres.check_tables_are_free(&receipts, sinks)?;
+    for table in &mut postgres.tables {
+        table.describe(&postgres.client, &postgres.receipts).await?;
+        table.try_statements(&postgres.client).await?;
     }
-    Ok(postgres.client.batch_execute("ROLLBACK").await?)
+    let check_rows = async {
+        for (table, receipt) in postgres.tables.iter().zip(&receipts) {
+            if replaces_rows(target) && !receipt.as_ref().is_some_and(|receipt| target.is_own(receipt)) {
+                table.check_may_clear(&postgres.client).await?;
+            }
+        }
+        Ok(postgres.client.batch_execute("ROLLBACK").await?)
+    };
+    // A large table may take longer to read than a statement should wait. The transaction that deletes reads it in any case.
+    tokio::time::timeout(CHECK_TIME_MAX / 2, check_rows).await.unwrap_or(Ok(()))
+}
+
+/// Whether the run's first transaction deletes all rows of its tables.
+fn replaces_rows(target: &Target) -> bool {
+    target.sink.settings.is_keyed() && target.run.start != SinkStart::Now
 }
 
 impl<'a> Postgres<'a> {
     pub async fn open(target: &'a Target<'a>, to: &PostgresSink) -> Result<Self> {
-        let postgres = Postgres::prepare(target, to).await?;
+        let mut postgres = Postgres::prepare(target, to).await?;
         postgres.resume().await?;
         let is_missing = target.known().commits > 0 && postgres.tables.iter().any(|table| table.is_new);
         ensure!(!is_missing, "one of its tables is gone. Bring that back, or drop the sink and create it again");
+        for table in &mut postgres.tables {
+            table.describe(&postgres.client, &postgres.receipts).await?;
+        }
         postgres.client.batch_execute("COMMIT").await?;
+        if target.known().commits > 0 && !postgres.tables.iter().all(Table::is_as_recorded) {
+            postgres.begin().await?;
+            postgres.commit(target.known().position).await?;
+        }
         Ok(postgres)
     }
 
@@ -88,29 +116,49 @@ impl<'a> Postgres<'a> {
         for (number, view) in target.sink.views.iter().enumerate() {
             tables.push(Table::prepare(&client, &schema, view, number, target.sink.settings.is_keyed()).await?);
         }
-        Ok(Postgres { target, client, _connection, receipts, tables, is_in_transaction: false })
-    }
-
-    fn table_names(&self) -> Vec<&str> {
-        self.target.sink.views.iter().map(SinkView::table_name).collect()
+        Ok(Postgres {
+            target,
+            client,
+            _connection,
+            receipts,
+            tables,
+            is_in_transaction: false,
+            checked: Instant::now(),
+        })
     }
 
     /// The receipt of each table. A table that has no row gets an empty one, so that there is something to lock.
-    async fn lock_receipts(&self) -> Result<Vec<Option<Receipt>>> {
+    async fn lock_receipts(&mut self) -> Result<Vec<Option<Receipt<Contents>>>> {
         let lock = format!(
             "INSERT INTO {} AS old (table_name) VALUES ($1) ON CONFLICT (table_name) DO UPDATE SET sink = old.sink RETURNING receipt",
             self.receipts
         );
         let mut receipts = Vec::new();
-        for name in self.table_names() {
-            let row = self.client.query_one(&lock, &[&name]).await?;
-            receipts.push(row.try_get::<_, Option<&str>>(0)?.map(serde_json::from_str).transpose()?);
+        for (view, table) in self.target.sink.views.iter().zip(&mut self.tables) {
+            let row = self.client.query_one(&lock, &[&view.table_name()]).await?;
+            let receipt: Option<Receipt<Contents>> =
+                row.try_get::<_, Option<&str>>(0)?.map(serde_json::from_str).transpose()?;
+            table.contents = receipt.as_ref().and_then(|receipt| receipt.destination.clone());
+            receipts.push(receipt);
         }
         Ok(receipts)
     }
 
-    async fn resume(&self) -> Result<()> {
-        self.lock_receipts().await?.iter().try_for_each(|receipt| self.target.resume_from(receipt.as_ref()))
+    /// The catalog can't tell that two addresses are of one database, but the receipts can.
+    fn check_tables_are_free(&self, receipts: &[Option<Receipt<Contents>>], sinks: &Sinks) -> Result<()> {
+        for (view, receipt) in self.target.sink.views.iter().zip(receipts) {
+            if let Some(other) = receipt.as_ref().and_then(|receipt| self.target.other_sink_of(receipt, sinks)) {
+                let message = format!("sink \"{other}\" already writes to the table \"{}\"", view.table_name());
+                return Err(refusal(Condition::DUPLICATE_OBJECT, message, "Choose another postgres_schema."));
+            }
+        }
+        Ok(())
+    }
+
+    async fn resume(&mut self) -> Result<()> {
+        let receipts = self.lock_receipts().await?;
+        receipts.iter().try_for_each(|receipt| self.target.resume_from(receipt.as_ref()))?;
+        self.check_tables_are_free(&receipts, &self.target.context.gateway.delivery.catalogs().held().catalog.sinks)
     }
 
     async fn begin(&mut self) -> Result<()> {
@@ -121,12 +169,27 @@ impl<'a> Postgres<'a> {
         let commits = self.target.known().commits;
         self.resume().await?;
         ensure!(self.target.known().commits == commits, "another gateway has written meanwhile");
-        if commits == 0 && self.target.sink.settings.merges_epochs() && self.target.run.start != SinkStart::Now {
-            for table in &self.tables {
-                table.clear(&self.client).await?;
+        for table in &mut self.tables {
+            table.describe(&self.client, &self.receipts).await?;
+            match commits {
+                0 if replaces_rows(self.target) => table.clear(&self.client).await?,
+                1.. if table.contents.is_some() => table.check_has_sent_rows(&self.client).await?,
+                _ => table.take_as_it_is(&self.client).await?,
             }
         }
+        self.checked = Instant::now();
         Ok(())
+    }
+
+    /// Whether a table is no longer as its receipt describes it. The database is asked only now and then.
+    async fn has_changed_table(&mut self) -> Result<bool> {
+        if self.checked.elapsed() > IDLE_CHECK_INTERVAL {
+            for table in &mut self.tables {
+                table.describe(&self.client, &self.receipts).await?;
+            }
+            self.checked = Instant::now();
+        }
+        Ok(!self.tables.iter().all(Table::is_as_recorded))
     }
 }
 
@@ -138,19 +201,18 @@ impl Destination for Postgres<'_> {
 
     async fn commit(&mut self, position: Position) -> Result<()> {
         // The first commit takes the tables over, even if the views are empty.
-        if !self.is_in_transaction && self.target.known().commits > 0 {
+        if !self.is_in_transaction && self.target.known().commits > 0 && !self.has_changed_table().await? {
             return Ok(());
         }
         self.begin().await?;
-        for table in &mut self.tables {
-            table.apply(&self.client).await?;
+        let epoch = self.target.context.gateway.uplink.public(position.epoch).0 as i64;
+        let update = format!("UPDATE {} SET sink = $1, epoch = $2, receipt = $3 WHERE table_name = $4", self.receipts);
+        let mut receipt = self.target.receipt(position, Contents::default());
+        for (view, table) in self.target.sink.views.iter().zip(&mut self.tables) {
+            receipt.destination = Some(table.finish(&self.client).await?);
+            let text = serde_json::to_string(&receipt)?;
+            self.client.execute(&update, &[&self.target.name, &epoch, &text, &view.table_name()]).await?;
         }
-        let (receipt, epoch) =
-            (self.target.receipt(position), self.target.context.gateway.uplink.public(position.epoch));
-        let update =
-            format!("UPDATE {} SET sink = $1, epoch = $2, receipt = $3 WHERE table_name = ANY($4)", self.receipts);
-        let (text, names) = (serde_json::to_string(&receipt)?, self.table_names());
-        self.client.execute(&update, &[&self.target.name, &(epoch.0 as i64), &text, &names]).await?;
         self.client.batch_execute("COMMIT").await?;
         self.is_in_transaction = false;
         self.target.advance(position, receipt.commits);

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::io::Cursor;
 use std::pin::pin;
 
-use anyhow::Result;
-use freshet_gateway::Error;
+use anyhow::{Result, ensure};
 use freshet_plan::{Column, SinkView, Type, Value, visible};
 use freshet_rows::value_at;
 use freshet_scalar::{print, type_name};
@@ -15,7 +14,8 @@ use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::destination::mismatch;
+use super::contents::{Checksum, Contents, Description, is_written_by_sinks};
+use crate::destination::{mismatch, refusal};
 use crate::events::Chunk;
 
 /// Rows are gathered up to this size for one `COPY`.
@@ -29,6 +29,11 @@ pub struct Table<'a> {
     columns: &'a [Column],
     /// `None` if rows are only appended.
     key: Option<&'a [usize]>,
+    /// The key's columns that the table holds as text, where equal values such as 1.5 and 1.50 are two keys.
+    spelled_key: Vec<usize>,
+    description: Description,
+    /// As its receipt has them, or as the open transaction has made them.
+    pub contents: Option<Contents>,
     /// Whether it has just been created.
     pub is_new: bool,
     /// In the text format of `COPY`.
@@ -65,6 +70,9 @@ impl<'a> Table<'a> {
             staging: format!("pg_temp.freshet_{number}"),
             columns: visible(&view.columns),
             key: view.key.as_deref().filter(|_| is_keyed),
+            spelled_key: Vec::new(),
+            description: Description::default(),
+            contents: None,
             is_new: false,
             uncopied: Vec::new(),
             has_staged: false,
@@ -99,13 +107,17 @@ impl<'a> Table<'a> {
         escape_identifier(&self.columns[at].name)
     }
 
-    async fn check_columns(&self, client: &Client) -> Result<()> {
+    async fn check_columns(&mut self, client: &Client) -> Result<()> {
         const COLUMNS: &str = "SELECT attname::text, format_type(atttypid, atttypmod), \
             attnotnull AND NOT atthasdef AND attidentity = '' \
             FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped";
         let (table, mut missing) = (&self.name, Vec::from_iter(self.columns));
         for row in client.query(COLUMNS, &[table]).await? {
             let (name, found, is_required): (&str, &str, bool) = (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+            if found.starts_with("text") || found.starts_with("character varying") {
+                let is_spelled = |at: &&usize| self.columns[**at].name == name && self.columns[**at].ty != Type::Text;
+                self.spelled_key.extend(self.key.into_iter().flatten().filter(is_spelled));
+            }
             let complaint = match missing.extract_if(.., |column| column.name == name).next() {
                 Some(column) if !fits(column.ty, found) => {
                     format!("is {found}, which can't hold every {}", type_name(column.ty))
@@ -118,51 +130,130 @@ impl<'a> Table<'a> {
         missing.first().map_or(Ok(()), |column| Err(mismatch(format!("{table} has no column \"{}\"", column.name))))
     }
 
-    /// Runs each statement on no rows. `must_be_empty` protects rows that no sink has written.
-    pub async fn check(&mut self, client: &Client, must_be_empty: bool) -> Result<()> {
-        let refusal =
-            |condition, message: String, hint| Error::from(freshet_sql::Error::new(condition, message)).hint(hint);
-        if must_be_empty && client.query_opt(&format!("SELECT FROM {} LIMIT 1", self.name), &[]).await?.is_some() {
-            let message =
-                format!("{} has rows that no sink has written, and the snapshot would delete them", self.name);
-            let hint = "Empty the table, or choose another postgres_schema.";
-            return Err(refusal(Condition::NOT_IN_PREREQUISITE_STATE, message, hint).into());
-        }
+    /// Looks at the table again, and fails if a crash of the database would empty it or its receipt.
+    pub async fn describe(&mut self, client: &Client, receipts: &str) -> Result<()> {
+        self.description = Description::of(client, &self.name, receipts).await?;
+        let Some(unlogged) = &self.description.unlogged else { return Ok(()) };
+        let message = format!("{unlogged} is unlogged, so a crash of PostgreSQL would empty it");
+        Err(refusal(Condition::NOT_IN_PREREQUISITE_STATE, message, "Run ALTER TABLE .. SET LOGGED there."))
+    }
+
+    pub fn is_as_recorded(&self) -> bool {
+        self.contents.as_ref().is_some_and(|contents| contents.identity == self.description.identity)
+    }
+
+    /// Runs each statement on no rows.
+    pub async fn try_statements(&mut self, client: &Client) -> Result<()> {
         self.copy(client).await?;
         self.deletions.extend(self.key.map(|key| vec![false; key.len()]));
-        self.apply(client).await.map_err(|error| match error.downcast_ref().and_then(tokio_postgres::Error::code) {
+        let applied = self.apply(client).await.map(drop);
+        applied.map_err(|error| match error.downcast_ref().and_then(tokio_postgres::Error::code) {
             Some(&SqlState::INVALID_COLUMN_REFERENCE) => {
                 let message = format!("{} has no unique index on the columns of the view's key", self.name);
                 refusal(Condition::INVALID_COLUMN_REFERENCE, message, "Create one, or let the sink create the table.")
-                    .into()
             }
             _ => error,
         })
     }
 
+    async fn checksum(&self, client: &Client) -> Result<Checksum> {
+        self.description.checksum(client, format!("TABLE {}", self.name)).await
+    }
+
+    fn check_written_by_sinks(&self, rows: &Checksum) -> Result<()> {
+        if is_written_by_sinks(self.contents.as_ref(), &self.description.identity, rows) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} has rows that are not known to be a keyed sink's, and the snapshot would delete them",
+            self.name
+        );
+        Err(refusal(
+            Condition::NOT_IN_PREREQUISITE_STATE,
+            message,
+            "Empty the table, or choose another postgres_schema.",
+        ))
+    }
+
+    pub async fn check_may_clear(&self, client: &Client) -> Result<()> {
+        // Where no receipt could vouch for the rows, the first one decides.
+        let limit = if self.contents.as_ref().is_some_and(|it| it.is_all_from_sinks) { "ALL" } else { "1" };
+        let rows = self.description.checksum(client, format!("TABLE {} LIMIT {limit}", self.name)).await?;
+        self.check_written_by_sinks(&rows)
+    }
+
     /// Unlike `TRUNCATE`, this lets readers see the old rows until the transaction has put in the new ones.
-    pub async fn clear(&self, client: &Client) -> Result<()> {
-        Ok(client.batch_execute(&format!("DELETE FROM {}", self.name)).await?)
+    pub async fn clear(&mut self, client: &Client) -> Result<()> {
+        // Looking first keeps a sink that waits from locking every row with each retry. But a row may come in between.
+        self.check_may_clear(client).await?;
+        let deleted = self.description.checksum(client, format!("DELETE FROM {} RETURNING *", self.name)).await?;
+        self.check_written_by_sinks(&deleted)?;
+        let identity = self.description.identity.clone();
+        self.contents = Some(Contents { identity, checksum: Checksum::default(), is_all_from_sinks: true });
+        Ok(())
+    }
+
+    /// Begins to write beside the rows that it has.
+    pub async fn take_as_it_is(&mut self, client: &Client) -> Result<()> {
+        let mut found = Contents { identity: self.description.identity.clone(), ..Contents::default() };
+        if self.key.is_some() {
+            found.checksum = self.checksum(client).await?;
+            found.is_all_from_sinks = is_written_by_sinks(self.contents.as_ref(), &found.identity, &found.checksum);
+        }
+        self.contents = Some(found);
+        Ok(())
+    }
+
+    /// Fails if it has been replaced or emptied. The owner of a table of appended rows may remove those, though.
+    pub async fn check_has_sent_rows(&mut self, client: &Client) -> Result<()> {
+        let (recorded, identity) = (self.contents.take().expect("it has a receipt"), self.description.identity.clone());
+        let has_them = match self.key {
+            None => identity.is_same_table(&recorded.identity),
+            Some(_) if identity.has_files_of(&recorded.identity) => true,
+            Some(_) => self.checksum(client).await?.agrees(&recorded.checksum, self.columns.iter().map(|it| &it.name)),
+        };
+        ensure!(
+            has_them,
+            "{} has been replaced or emptied, and does not hold what was sent to it. \
+             Bring that back, or drop the sink and create it again",
+            self.name
+        );
+        self.contents = Some(Contents { identity, ..recorded });
+        Ok(())
     }
 
     pub async fn write(&mut self, client: &Client, chunk: &Chunk<'_>) -> Result<()> {
         for event in &chunk.events {
-            for (column, ty) in chunk.columns.iter().zip(chunk.types) {
-                write_field(&value_at(column, event.row()), *ty, &mut self.uncopied);
-                self.uncopied.push(b'\t');
-            }
-            if let Some(key) = self.key {
-                self.uncopied.push(if event.after.is_none() { b't' } else { b'f' });
-                let nulls = || key.iter().map(|at| chunk.columns[*at].is_null(event.row()));
-                if event.after.is_none() || key.is_empty() || nulls().any(|is_null| is_null) {
-                    self.deletions.insert(nulls().collect());
+            if let Some((before, after)) = event.before.zip(event.after) {
+                let spelling = |at: usize, row| {
+                    let mut field = Vec::new();
+                    write_field(&value_at(&chunk.columns[at], row), chunk.types[at], &mut field);
+                    field
+                };
+                if self.spelled_key.iter().any(|at| spelling(*at, before) != spelling(*at, after)) {
+                    self.stage(chunk, before, true);
                 }
-            } else {
-                self.uncopied.pop();
             }
-            self.uncopied.push(b'\n');
+            self.stage(chunk, event.row(), event.after.is_none());
         }
         if self.uncopied.len() >= COPY_BYTES { self.copy(client).await } else { Ok(()) }
+    }
+
+    fn stage(&mut self, chunk: &Chunk, row: usize, is_deleted: bool) {
+        for (column, ty) in chunk.columns.iter().zip(chunk.types) {
+            write_field(&value_at(column, row), *ty, &mut self.uncopied);
+            self.uncopied.push(b'\t');
+        }
+        if let Some(key) = self.key {
+            self.uncopied.push(if is_deleted { b't' } else { b'f' });
+            let nulls = || key.iter().map(|at| chunk.columns[*at].is_null(row));
+            if is_deleted || key.is_empty() || nulls().any(|is_null| is_null) {
+                self.deletions.insert(nulls().collect());
+            }
+        } else {
+            self.uncopied.pop();
+        }
+        self.uncopied.push(b'\n');
     }
 
     async fn copy(&mut self, client: &Client) -> Result<()> {
@@ -177,37 +268,57 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// Applies all that was written. No key may have been written twice.
-    pub async fn apply(&mut self, client: &Client) -> Result<()> {
+    /// Applies all that was written, and gives what the receipt is to say.
+    pub async fn finish(&mut self, client: &Client) -> Result<Contents> {
+        let change = self.apply(client).await?;
+        let contents = self.contents.as_mut().expect("the transaction has begun");
+        contents.checksum.add(change, 1);
+        Ok(contents.clone())
+    }
+
+    /// Gives the change to the table's checksum. No key may have been written twice.
+    async fn apply(&mut self, client: &Client) -> Result<Checksum> {
         if !self.uncopied.is_empty() {
             self.copy(client).await?;
         }
-        let Some(key) = self.key.filter(|_| std::mem::take(&mut self.has_staged)) else { return Ok(()) };
-        let (deletions, mut script) = (std::mem::take(&mut self.deletions), String::new());
+        let Some(key) = self.key.filter(|_| std::mem::take(&mut self.has_staged)) else {
+            return Ok(Checksum::default());
+        };
+        // Each statement but the last returns rows that go.
+        let (deletions, mut statements) = (std::mem::take(&mut self.deletions), Vec::new());
         let (Table { name, staging, .. }, all) = (&*self, 0..self.columns.len());
+        let same_key = |nulls: Vec<bool>| {
+            String::from_iter(key.iter().zip(nulls).map(|(at, is_null)| match is_null {
+                true => format!(" AND stored.{} IS NULL AND staged.c{at} IS NULL", self.column(*at)),
+                false => format!(" AND stored.{} = staged.c{at}", self.column(*at)),
+            }))
+        };
         for nulls in deletions {
             let rows = if key.is_empty() || nulls.contains(&true) { "true" } else { "staged.is_deleted" };
-            script += &format!("DELETE FROM {name} AS stored USING {staging} AS staged WHERE {rows}");
-            for (at, is_null) in key.iter().zip(nulls) {
-                let column = self.column(*at);
-                script += &match is_null {
-                    true => format!(" AND stored.{column} IS NULL AND staged.c{at} IS NULL"),
-                    false => format!(" AND stored.{column} = staged.c{at}"),
-                };
-            }
-            script += ";";
+            statements.push(format!(
+                "DELETE FROM {name} AS stored USING {staging} AS staged WHERE {rows}{} RETURNING stored.*",
+                same_key(nulls)
+            ));
         }
         let (columns, values) = (list(all.clone(), |at| self.column(at)), list(all.clone(), |at| format!("c{at}")));
-        script +=
-            &format!("INSERT INTO {name} AS stored ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
+        let mut insert =
+            format!("INSERT INTO {name} AS stored ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
         if !key.is_empty() {
+            statements.push(format!(
+                "SELECT stored.* FROM {staging} AS staged, {name} AS stored WHERE NOT staged.is_deleted{}",
+                same_key(vec![false; key.len()])
+            ));
             let assignments = list(all, |at| format!("{0} = excluded.{0}", self.column(at)));
-            script += &format!(
+            insert += &format!(
                 " ON CONFLICT ({}) DO UPDATE SET {assignments}",
                 list(key.iter().copied(), |at| self.column(at))
             );
         }
-        Ok(client.batch_execute(&script).await?)
+        statements.push(insert + " RETURNING stored.*");
+        let mut checksums = self.description.checksums(client, &statements).await?;
+        let mut change = checksums.pop().unwrap_or_default();
+        checksums.into_iter().for_each(|gone| change.add(gone, -1));
+        Ok(change)
     }
 }
 

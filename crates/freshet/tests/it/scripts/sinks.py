@@ -468,5 +468,6 @@ def guide():
         equal([(row["port"], row["_diff"]) for row in parquet_rows(lake)], [("Oslo", 1)])
 
 
-rig.options.bin = sys.argv[1]
-globals()[sys.argv[2]]()
+if __name__ == "__main__":
+    rig.options.bin = sys.argv[1]
+    globals()[sys.argv[2]]()

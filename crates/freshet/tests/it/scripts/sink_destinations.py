@@ -1,0 +1,247 @@
+"""Checks of sinks whose destinations hold others' rows, or change under them. Usage: sink_destinations.py BINARY CHECK"""
+
+import json
+import os
+import sys
+
+import confluent_kafka.admin
+import pyarrow.parquet
+from sinks import (
+    Broker,
+    Postgres,
+    Registry,
+    cluster_with,
+    comes_to,
+    equal,
+    postgres_options,
+    refused,
+    rig,
+    send,
+    until,
+)
+
+
+def others_rows():
+    """Each table is written by a sink that is then dropped, and is then changed by its owner."""
+    spoiling = {
+        "recreated": "DROP TABLE {0}; CREATE TABLE {0} (id INT PRIMARY KEY, n INT); INSERT INTO {0} VALUES (1, 5), (3, NULL)",
+        "refilled": "TRUNCATE {0}; INSERT INTO {0} VALUES (1, 7), (3, 7)",
+        "added_to": "INSERT INTO {0} VALUES (9, 9)",
+        "exchanged": "UPDATE {0} SET id = 9 WHERE id = 3",
+        "annotated": "ALTER TABLE {0} ADD note TEXT; UPDATE {0} SET note = 'mine'",
+    }
+    harmless = {"untouched": "", "altered": "ALTER TABLE {0} ADD note TEXT, ALTER n TYPE BIGINT", "emptied": "TRUNCATE {0}"}
+    beside = {"appended": ", emit = 'inserts'", "continued": ", snapshot = false"}
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        def create(name, more=""):
+            return f"CREATE SINK {name} FROM {name} WITH ({postgres_options(server)}{more});"
+
+        names = [*spoiling, *harmless, *beside]
+        server.sql("".join(f"CREATE TABLE {name} (id INT PRIMARY KEY, n INT); INSERT INTO {name} VALUES (9, 9);" for name in beside))
+        cluster.run("".join(f"CREATE MATERIALIZED VIEW {name} AS TABLE t;" for name in names))
+        send(cluster, "".join(create(name, beside.get(name, "")) for name in names), "INSERT INTO t VALUES (1, 1), (2, 2), (3, NULL)")
+        send(cluster, "UPDATE t SET n = 5 WHERE id = 1; DELETE FROM t WHERE id = 2")
+        refused(cluster, create("untouched").replace("SINK untouched", "SINK again").replace("127.0.0.1", "localhost"), "42710")
+        cluster.run("".join(f"DROP SINK {name};" for name in names))
+        cluster.run("DELETE FROM t WHERE id = 3")
+        server.sql(";".join(change.format(name) for name, change in (spoiling | harmless).items()))
+        for name in [*spoiling, *beside]:
+            refused(cluster, create(name), "55000", "would delete")
+        send(cluster, "".join(map(create, harmless)))
+        equal({server.sql(f"SELECT id, n FROM {name}") for name in harmless}, {"1|5"})
+
+
+def rewrite_of_others_rows():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        send(cluster, f"CREATE SINK s FROM v WITH ({postgres_options(server)})", "INSERT INTO t VALUES (1, 1)")
+        cluster.run("ALTER SINK s PAUSE; ALTER SINK s SET (max_backlog = '1 second')")
+        assert until(lambda: cluster.run("UPDATE t SET n = n + 1; SHOW SINKS")[0][3] == "stopped", 90)
+        cluster.run("UPDATE t SET n = 2")
+        cluster.run("ALTER SINK s SET (max_backlog = '1 day')")
+        server.sql("INSERT INTO v VALUES (9, 9)")
+        refused(cluster, "ALTER SINK s RESUME", "55000", "would delete")
+
+        # The row comes after the statement has looked at the table.
+        server.sql("DELETE FROM v WHERE id = 9")
+        cluster.run("ALTER SINK s RESUME; ALTER SINK s PAUSE")
+        server.sql("INSERT INTO v VALUES (9, 9)")
+        cluster.run("ALTER SINK s RESUME")
+        comes_to(cluster, "s", "waiting", "would delete")
+        equal(server.sql("DELETE FROM v WHERE id = 9 RETURNING n"), "9")
+        send(cluster)
+        equal(server.sql("TABLE v"), "1|2")
+
+
+def changed_tables():
+    spoiling = {
+        "recreated": "DROP TABLE {0}; CREATE TABLE {0} (id INT PRIMARY KEY, n INT)",
+        "appended": "DROP TABLE {0}; CREATE TABLE {0} (id INT, n INT)",
+        "truncated": "TRUNCATE {0}",
+        "parted": "TRUNCATE part",
+        "unlogged_later": "ALTER TABLE {0} SET UNLOGGED",
+    }
+    harmless = {
+        "rewritten": "ALTER TABLE {0} ALTER n TYPE BIGINT",
+        "copied": "ALTER TABLE {0} RENAME TO old; CREATE TABLE {0} (LIKE old INCLUDING ALL); INSERT INTO {0} TABLE old",
+    }
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        def create(name):
+            return f"""CREATE MATERIALIZED VIEW {name} AS TABLE t;
+                CREATE SINK {name} FROM {name} WITH ({postgres_options(server)}, emit = '{"inserts" if name == "appended" else "changes"}');"""
+
+        server.sql("""CREATE TABLE parted (id INT PRIMARY KEY, n INT) PARTITION BY RANGE (id);
+            CREATE UNLOGGED TABLE part PARTITION OF parted DEFAULT""")
+        refused(cluster, create("parted"), "55000", "public.part is unlogged")
+        server.sql("ALTER TABLE part SET LOGGED")
+        send(cluster, "INSERT INTO t VALUES (1, 1)", "".join(map(create, spoiling | harmless)))
+        for name, change in (spoiling | harmless).items():
+            server.sql(change.format(name))
+        for name in spoiling:
+            comes_to(cluster, name, "waiting", "is unlogged" if name == "unlogged_later" else "replaced or emptied")
+
+        server.sql("".join(f"INSERT INTO {name} VALUES (1, 1);" for name in spoiling if name != "unlogged_later"))
+        server.sql("ALTER TABLE unlogged_later SET LOGGED")
+        server.sql("UPDATE freshet_sinks SET receipt = receipt::jsonb - 'destination' WHERE table_name = 'appended'")
+        send(cluster, "INSERT INTO t VALUES (2, 2)")
+        equal({server.sql(f"TABLE {name} ORDER BY 1") for name in spoiling | harmless}, {"1|1\n2|2"})
+
+
+def restored_dump():
+    with Postgres() as old, Postgres() as new, cluster_with(workers=1) as cluster:
+        sinks = f"""CREATE SINK s FROM v WITH ({postgres_options(old)});
+            CREATE SINK log FROM v WITH ({postgres_options(old, 'log')}, emit = 'inserts')"""
+        send(cluster, "INSERT INTO t VALUES (1, 1)", sinks)
+        (new.folder / "dump").write_text(old.program("pg_dump", *old.client))
+        new.program("psql", *new.client, "-f", "dump")
+        moves = f"ALTER SINK s SET ({postgres_options(new)}); ALTER SINK log SET ({postgres_options(new, 'log')})"
+        old.stop()
+        send(cluster, moves, "INSERT INTO t VALUES (2, 2)")
+        send(cluster, f"DROP SINK s; CREATE SINK next FROM v WITH ({postgres_options(new)})")
+        equal(new.sql("TABLE v ORDER BY 1; TABLE log.v ORDER BY 1").split(), ["1|1", "2|2"] * 2)
+
+
+def spelled_keys():
+    spellings = {"NUMERIC": ("1.5", "1.50"), "INTERVAL": ("1 day", "24:00:00"), "FLOAT8": ("0", "-0"), "JSONB": ("[1]", "[1.0]")}
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        for at, (name, (first, _)) in enumerate(spellings.items()):
+            server.sql(f"CREATE TABLE v{at} (k TEXT UNIQUE, n BIGINT)")
+            cluster.run(f"""CREATE TABLE t{at} (id INT PRIMARY KEY, k {name}); INSERT INTO t{at} VALUES (1, '{first}');
+                CREATE MATERIALIZED VIEW v{at} AS SELECT k, count(*) AS n FROM t{at} GROUP BY k""")
+        send(cluster, f"CREATE SINK s FROM v0, v1, v2, v3 WITH ({postgres_options(server)})")
+        send(cluster, *(f"UPDATE t{at} SET k = '{second}'" for at, (_, second) in enumerate(spellings.values())))
+        for at in range(len(spellings)):
+            equal([server.sql(f"SELECT k FROM v{at}").splitlines()], cluster.run(f"SELECT k::text FROM v{at}"))
+
+
+def admin_of(broker):
+    return confluent_kafka.admin.AdminClient({"bootstrap.servers": broker.address})
+
+
+def create_topics(broker, partitions, *names):
+    admin = admin_of(broker)
+    for created in admin.create_topics([confluent_kafka.admin.NewTopic(name, partitions, 1) for name in names]).values():
+        created.result(30)
+
+
+def produce(broker, topic, key, value, **more):
+    producer = confluent_kafka.Producer({"bootstrap.servers": broker.address})
+    producer.produce(topic, key=key, value=value, **more)
+    equal(producer.flush(30), 0)
+
+
+def partitions_of_keys(broker, topic):
+    """The key and the partition of each record."""
+    return {(record.key(), record.partition()) for record in broker.messages(topic)}
+
+
+def recreated_topic():
+    with Broker() as broker, cluster_with(workers=1) as cluster:
+        names = ["upsert", "debezium"]
+        create = "".join(f"CREATE SINK {name} FROM v WITH ({broker.options(name)}, envelope = '{name}');" for name in names)
+        send(cluster, "INSERT INTO t VALUES (1, 1)", create)
+        admin = admin_of(broker)
+        for deleted in admin.delete_topics(names).values():
+            deleted.result(30)
+        create_topics(broker, 3, *names)
+        for name in names:
+            comes_to(cluster, name, "waiting", "has been replaced")
+        send(cluster, f"DROP SINK upsert; DROP SINK debezium; {create}")
+        equal({key for name in names for _, key, _ in broker.records(name)}, {b'{"id":1}'})
+
+
+def rewritten_topic():
+    with Broker() as broker, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM v WITH ({broker.options('v')})"
+        other = f"CREATE SINK other FROM v WITH ({broker.options('v').replace('127.0.0.1', 'localhost')})"
+        refused(cluster, f"{create}; {other}", "42710")
+        create_topics(broker, 5, "v", "java")
+        send(cluster, "INSERT INTO t SELECT generate_series(1, 30)", create)
+        refused(cluster, other, "42710")
+        placed = partitions_of_keys(broker, "v")
+        producer = confluent_kafka.Producer({"bootstrap.servers": broker.address, "partitioner": "murmur2"})
+        for key, _ in placed:
+            producer.produce("java", key=key)
+        equal((producer.flush(30), partitions_of_keys(broker, "java")), (0, placed))
+
+        # One key is a stranger's. Another is an earlier sink's, from a time when the topic had other partitions.
+        produce(broker, "v", b'{"id":99}', b"mine")
+        produce(broker, "v", b'{"id":1}', b"old", partition=(dict(placed)[b'{"id":1}'] + 1) % 5, headers={"freshet-id": "earlier"})
+        send(cluster, "ALTER SINK s PAUSE", "DROP SINK s", "DELETE FROM t WHERE id > 20", create)
+        deleted = {json.loads(key)["id"] for _, key, value in broker.records("v") if value is None}
+        equal(deleted, {1, *range(21, 31)})
+        compacted = {(record.key(), record.partition()): record.value() for record in broker.messages("v")}
+        equal(sorted(json.loads(key)["id"] for (key, _), value in compacted.items() if value), [*range(1, 21), 99])
+
+
+def more_partitions():
+    """Tansu can't add partitions, so the receipts are made to say that the topics had only one."""
+    with Broker() as broker, cluster_with(workers=1) as cluster:
+        create = {name: f"CREATE SINK {name} FROM v WITH ({broker.options(name)}, envelope = '{name}');" for name in ("upsert", "debezium")}
+        create_topics(broker, 4, *create)
+        send(cluster, "".join(create.values()))
+        for name in create:
+            _, key, receipt = broker.records(f"freshet_sinks.{name}")[-1]
+            produce(broker, f"freshet_sinks.{name}", key, receipt.replace(b'"partitions":4', b'"partitions":1'))
+            cluster.run(f"ALTER SINK {name} SET (max_backlog = '1 day')")  # It connects again.
+        comes_to(cluster, "upsert", "waiting", "has gained partitions")
+        send(cluster, f"DROP SINK upsert; {create['upsert']}")
+        send(cluster, "INSERT INTO t SELECT generate_series(1, 30)")
+        equal({partition for name in create for _, partition in partitions_of_keys(broker, name)}, {0})
+
+
+def other_registry():
+    with Broker() as broker, Registry() as old, Registry() as new, cluster_with(workers=1) as cluster:
+        def create(name, registry):
+            return f"CREATE SINK {name} FROM v WITH ({broker.options(name)}, envelope = '{name}', format = 'avro', schema_registry = '{registry.url}');"
+
+        names, new.schemas = ["upsert", "debezium"], list(range(40))
+        create_topics(broker, 5, *names)
+        send(cluster, "INSERT INTO t SELECT generate_series(1, 30)", "".join(create(name, old) for name in names))
+        cluster.run("".join(f"ALTER SINK {name} SET (schema_registry = '{new.url}');" for name in names))
+        comes_to(cluster, "upsert", "waiting", "another id")
+        send(cluster, "DROP SINK upsert;" + create("upsert", new), "UPDATE t SET n = 1")
+        for name in names:
+            placed = partitions_of_keys(broker, name)
+            equal((len(placed), len({(key[5:], partition) for key, partition in placed})), (60, 30))
+        # One reader goes by the bytes of the keys, as compaction does, and the other by what they say.
+        for start in (0, 5):
+            equal(sum(map(bool, {key[start:]: value for _, key, value in broker.records("upsert")}.values())), 30)
+
+
+def killed_in_a_file():
+    with cluster_with(workers=1) as cluster:
+        (folder := cluster.folder / "lake").mkdir()
+        cluster.run("CREATE TABLE notes (note TEXT); CREATE MATERIALIZED VIEW all_notes AS TABLE notes")
+        equal(cluster.send("notes", [{"note": os.urandom(4000).hex()} for _ in range(1000)])[0], 200)
+        cluster.run(f"CREATE SINK s FROM all_notes WITH (parquet_path = '{folder}', commit_interval = '1 second')")
+        while not (first := os.listdir(folder)):
+            assert cluster.alive("g1")
+        cluster.restart("g1")
+        assert all(name.startswith(".") or name.endswith(".parquet") for name in first), first
+        assert cluster.settles(60)
+        send(cluster)
+        equal(([file.suffix for file in folder.iterdir()], pyarrow.parquet.read_table(folder).num_rows), ([".parquet"], 1000))
+
+
+rig.options.bin = sys.argv[1]
+globals()[sys.argv[2]]()

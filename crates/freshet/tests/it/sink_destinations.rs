@@ -1,0 +1,64 @@
+//! Sinks whose destinations hold the rows of others, or change under them.
+
+use std::process::Command;
+
+use crate::support::{BINARY, in_repository, succeeds};
+
+fn check(name: &str) {
+    let script = in_repository("crates/freshet/tests/it/scripts/sink_destinations.py");
+    succeeds(Command::new("python3").arg("-B").arg(script).args([BINARY, name]));
+}
+
+/// Also `appending_sink_lets_next_delete_rows`.
+#[test]
+fn stale_receipt_lets_sink_delete_rows() {
+    check("others_rows");
+}
+
+/// Also `moved_sink_deletes_other_databases_rows`.
+#[test]
+fn resume_deletes_rows_of_no_sink() {
+    check("rewrite_of_others_rows");
+}
+
+/// Also `unlogged_table_loses_sent_rows`.
+#[test]
+fn sink_goes_on_in_recreated_table() {
+    check("changed_tables");
+}
+
+#[test]
+fn a_sink_goes_on_in_a_restored_dump_of_its_database() {
+    check("restored_dump");
+}
+
+#[test]
+fn text_key_keeps_stale_row() {
+    check("spelled_keys");
+}
+
+#[test]
+fn sink_goes_on_in_recreated_topic() {
+    check("recreated_topic");
+}
+
+/// Also `rewrite_leaves_keys_in_old_partition`, and two spellings of a broker's host.
+#[test]
+fn rewrite_deletes_live_keys() {
+    check("rewritten_topic");
+}
+
+#[test]
+fn no_key_moves_when_its_topic_gains_partitions() {
+    check("more_partitions");
+}
+
+#[test]
+fn no_avro_key_moves_when_its_schema_gets_another_id() {
+    check("other_registry");
+}
+
+#[test]
+fn killed_gateway_leaves_extra_parquet_file() {
+    check("killed_in_a_file");
+}
