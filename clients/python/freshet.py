@@ -7,11 +7,15 @@ import http.client
 import itertools
 import json
 import logging
+import os
+import queue
 import random
 import re
 import threading
 import time
 import uuid
+import weakref
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal
 from urllib.error import HTTPError, URLError
@@ -21,6 +25,10 @@ from urllib.request import Request, urlopen
 RETRY_PAUSE_SECONDS = 0.2
 # Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway.
 ACK_WAIT_SECONDS = 15
+# A gateway refuses a batch that comes more slowly than this.
+UPLOAD_BYTES_PER_SECOND_MIN = 64 * 1024
+# With more than both of these unread, a live collection hangs up, and the next delta merges the rest.
+UNREAD_MESSAGES_MAX, UNREAD_BYTES_MAX = 32, 16 * 1024 * 1024
 # A subscription gets some message every second, or every `every_ms`. A longer silence is a lost gateway.
 SILENCE_SECONDS_MAX = 3
 # Its first message may have to wait for a snapshot.
@@ -32,6 +40,8 @@ RECONNECT_SPREAD_SECONDS = 0.8
 
 _LOG = logging.getLogger("freshet")
 _LATE = "behind the watermark, and are only in the table of late rows"
+# A gateway gives the first only once it knows that a batch's `seq` is unused, and the second before it reads the batch.
+_UNUSED_SEQ_STATUSES, _UNREAD_BATCH_STATUSES = (400, 404, 409, 413, 415), (401, 403)
 
 
 class Error(Exception):
@@ -82,7 +92,7 @@ class Client:
                     raise
 
     def producer(self, name: str | None = None, seq: int = 1) -> Producer:
-        return Producer(self, name or uuid.uuid4().hex, seq)
+        return Producer(self, name, seq)
 
     def subscribe(
         self,
@@ -105,6 +115,7 @@ class Client:
         every_ms: int,
         filters: Mapping | None,
         queries: Mapping[str, str | Query] | None,
+        read: Callable[[Iterator[bytes]], Iterator[bytes]] = iter,
     ) -> Iterator[dict | None]:
         """As `subscribe`, with a `None` for each interruption."""
         query = {"views": ",".join(views), "every_ms": every_ms}
@@ -120,7 +131,7 @@ class Client:
             last_token, pause = token, RETRY_PAUSE_SECONDS
             resume = {} if after is None else {"after": after}
             try:
-                for line in self._lines("subscribe", query | resume, token, first_wait, silence=silence):
+                for line in read(self._lines("subscribe", query | resume, token, first_wait, silence=silence)):
                     if not line.endswith(b"\n"):
                         break
                     message = _loads(line)
@@ -147,22 +158,31 @@ class Client:
         filters: Mapping | None = None,
         queries: Mapping[str, str | Query] | None = None,
     ) -> Iterator[Live]:
-        """Gives one and the same collection after each message, so at least every second, and when `connected` turns false."""
-        live, was_connected = Live(every_ms), False
+        """Gives one and the same collection with all messages that have come, so at least every second, and when `connected` turns false."""
+        live, was_connected, inbox = Live(every_ms), False, _Inbox()
         try:
-            for message in self._follow(views, None, every_ms, filters, queries):
+            for message in self._follow(views, None, every_ms, filters, queries, inbox.read):
                 if message:
                     live.apply(message)
+                    live._heard_at = inbox.came_at
                 else:
                     live.disconnect()
-                if message or was_connected:
+                if not inbox.unread if message else was_connected:
                     yield live
                 was_connected = bool(message)
         finally:
             live.disconnect()
 
     def _post(self, path, query, body, content_type, timeout):
-        return _loads(b"".join(self._lines(path, query, self._token(), timeout, body, {"Content-Type": content_type})))
+        tried = self._current
+        reply = b"".join(self._lines(path, query, self._token(), timeout, body, {"Content-Type": content_type}))
+        try:
+            if isinstance(answer := _loads(reply), dict) and "epoch" in answer:
+                return answer
+        except (json.JSONDecodeError, UnicodeDecodeError):
+            pass
+        self._current = (tried + 1) % len(self._gateways)
+        raise Unavailable("no_answer", "The reply was cut off, or is not a gateway's.")
 
     def _lines(self, path, query, token, timeout, body=None, headers=None, silence=None):
         """One attempt. If the gateway fails it, the next goes to another. `silence` is the timeout after one line."""
@@ -188,40 +208,127 @@ class Client:
             raise error from cause
 
 
+class _Inbox:
+    """Reads a subscription on a thread, so that messages do not grow old unseen in a socket while the program is busy."""
+
+    def __init__(self):
+        # The lines that wait, and when the last one that was given had come.
+        self.unread, self.came_at = deque(), 0.0
+
+    def read(self, lines: Iterator[bytes]) -> Iterator[bytes]:
+        arrivals, is_left, taken_bytes = queue.SimpleQueue(), False, 0
+        self.unread = unread = deque()
+
+        def receive() -> None:
+            ending, received_bytes = None, 0
+            try:
+                for line in lines:
+                    if is_left or len(unread) > UNREAD_MESSAGES_MAX and received_bytes - taken_bytes > UNREAD_BYTES_MAX:
+                        break
+                    received_bytes += len(line)
+                    unread.append(line)
+                    arrivals.put(time.time())
+            except Exception as error:
+                ending = error
+            lines.close()
+            arrivals.put(ending)
+
+        threading.Thread(target=receive, daemon=True).start()
+        try:
+            while isinstance(arrival := arrivals.get(), float):
+                self.came_at, taken_bytes = arrival, taken_bytes + len(unread[0])
+                yield unread.popleft()
+        finally:
+            is_left = True
+        if arrival:
+            raise arrival
+
+
 class Producer:
     """Sends one batch at a time, in order."""
 
-    def __init__(self, client: Client, name: str, seq: int):
-        self.name, self.seq = name, seq
+    def __init__(self, client: Client, name: str | None, seq: int):
+        self.name, self.seq, self._is_named = name or uuid.uuid4().hex, seq, bool(name)
+        # A program that names its producer may send an earlier run's batches, which are known only by their numbers.
+        self._may_replay = self._is_named
         self._client, self._turn = client, threading.Lock()
         # The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost.
-        self._in_doubt = None
+        self._in_doubt, self._batch_id = None, 0
+        _PRODUCERS.add(self)
 
     def send(self, table: str, rows: Iterable[Mapping], delete: bool = False) -> dict:
         """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on."""
-        body = "".join(_dumps(row) + "\n" for row in rows).encode()
-        path, batch = f"tables/{quote(table, safe='')}/rows", (table, delete, body)
+        batch = (table, delete, "".join(_dumps(row) + "\n" for row in rows).encode())
         with self._turn:
-            if self._in_doubt not in (None, batch):
+            if self._in_doubt is None:
+                self._batch_id = random.SystemRandom().randrange(1, 2**63)
+            elif self._in_doubt != batch:
                 raise Error("in_doubt", "The last batch may or may not have arrived.", "Send it again first.")
-            query = {"producer": self.name, "seq": self.seq} | ({"op": "delete"} if delete else {})
-            for attempt in itertools.count(1 if self._in_doubt else 0):
-                self._in_doubt = batch
-                try:
-                    ack = self._client._post(path, query, body, "application/x-ndjson", ACK_WAIT_SECONDS)
-                    self.seq, self._in_doubt = self.seq + 1, None
-                    if "warning" in ack:
-                        _warn_once(table, ack["warning"])
-                    if "late_rows" in ack:
-                        _warn_once(table, f"some rows were {_LATE}")
-                    return ack
-                except Unavailable as error:
-                    time.sleep(error.pause_seconds)
-                except Error as error:
-                    # A bad row was just as bad in any earlier attempt.
-                    if attempt == 0 or error.status == 400:
-                        self._in_doubt = None
+            try:
+                ack = self._persist(batch, batch[2], "application/x-ndjson")
+            except Error:
+                if not (ack := self._in_doubt and self._ask_if_stored(batch)):
                     raise
+            self.seq, self._in_doubt = self.seq + 1, None
+        if "warning" in ack:
+            _warn_once(table, ack["warning"])
+        if "late_rows" in ack:
+            _warn_once(table, f"some rows were {_LATE}")
+        return ack
+
+    def _ask_if_stored(self, batch: tuple[str, bool, bytes]) -> dict | None:
+        """A batch without a format is a duplicate if its `seq` is used, and is otherwise refused."""
+        try:
+            return self._persist(batch, b"", "application/octet-stream") | {"rows": batch[2].count(b"\n")}
+        except Error:
+            # A batch that is not stored may yet arrive, and the next one must not pass for it.
+            self._may_replay &= self._in_doubt is not None
+            return None
+
+    def _persist(self, batch: tuple[str, bool, bytes], body: bytes, content_type: str) -> dict:
+        """Sends the body under the batch's number until it is acknowledged or refused."""
+        (table, delete, _), timeout, began = batch, ACK_WAIT_SECONDS, time.monotonic()
+        while True:
+            query = {"producer": self.name, "seq": self.seq} | ({"op": "delete"} if delete else {})
+            if not self._may_replay:
+                query["batch"] = self._batch_id
+            doubt_before, self._in_doubt, sent_at = self._in_doubt, batch, time.monotonic()
+            try:
+                return self._client._post(f"tables/{quote(table, safe='')}/rows", query, body, content_type, timeout)
+            except Unavailable as error:
+                # The time limit covers the upload too.
+                if time.monotonic() - sent_at >= timeout:
+                    timeout = min(2 * timeout, ACK_WAIT_SECONDS + len(body) / UPLOAD_BYTES_PER_SECOND_MIN)
+                if time.monotonic() - began >= ACK_WAIT_SECONDS:
+                    _warn_once(table, f"a batch is not acknowledged yet, and is sent again: {error}")
+                time.sleep(error.pause_seconds)
+            except Error as error:
+                status = None if error.code == "http_error" else error.status
+                if status in _UNUSED_SEQ_STATUSES + _UNREAD_BATCH_STATUSES:
+                    self._in_doubt = None if status in _UNUSED_SEQ_STATUSES else doubt_before
+                if error.code != "seq_taken" or self._is_named:
+                    raise
+                self._rename()
+                if doubt_before:
+                    raise
+
+    def _rename(self) -> None:
+        """Leaves the random name to the copy of this process that shares it."""
+        self.name, self.seq, self._in_doubt = uuid.uuid4().hex, 1, None
+
+
+_PRODUCERS: weakref.WeakSet[Producer] = weakref.WeakSet()
+
+
+def _after_fork() -> None:
+    for producer in _PRODUCERS:
+        producer._turn, producer._may_replay = threading.Lock(), False
+        if not producer._is_named:
+            producer._rename()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork)
 
 
 class Live:
@@ -294,6 +401,7 @@ _LONG_NUMBER = re.compile(rb"\d[\d.]{15}|\d[eE][+-]?\d{3}")
 # Stands before a number that passes through `json.dumps` as a string. Nobody who writes a string can guess it.
 _MARK = uuid.uuid4().hex
 _MARKED = re.compile(f'"{_MARK}([^"]*)"')
+_STRING_OR_NOT_FINITE = re.compile(r'("[^"\\]*(?:\\.[^"\\]*)*")|NaN|-?Infinity')
 
 
 def _loads(text: bytes) -> dict:
@@ -307,8 +415,11 @@ def _fraction(text: str) -> float | Decimal:
 
 
 def _dumps(value: object) -> str:
-    """As `json.dumps`, but a `Decimal` is a number with all its digits."""
-    return _MARKED.sub(r"\1", json.dumps(value, default=_marked))
+    """As `json.dumps`, but a `Decimal` is a number with all its digits, and NaN and the infinities are strings."""
+    text = json.dumps(value, default=_marked)
+    if "NaN" in text or "Infinity" in text:
+        text = _STRING_OR_NOT_FINITE.sub(lambda found: found[1] or f'"{found[0]}"', text)
+    return _MARKED.sub(r"\1", text)
 
 
 def _marked(value: object) -> object:
@@ -355,10 +466,12 @@ def _explain(cause: Exception) -> Error:
         return Unavailable("connection_refused" if refused else "no_answer", f"The gateway did not answer: {cause}.")
     try:
         said = json.load(cause)["error"]
-    except (OSError, http.client.HTTPException, ValueError, KeyError):
-        said = {"code": "http_error", "message": str(cause), "hint": ""}  # A proxy's own words.
-    kind = Unavailable if cause.code in (408, 429) or cause.code >= 502 else Error
-    error = kind(said["code"], said["message"], said["hint"], cause.code)
+        code, message, hint = said["code"], said["message"], said["hint"]
+    except (OSError, http.client.HTTPException, ValueError, KeyError, TypeError):
+        code, message, hint = "http_error", str(cause), ""  # A proxy's own words.
+    # A gateway's own 500 is a bug, which the next attempt would meet again.
+    is_passing = cause.code in (408, 429) or cause.code >= 500 and (cause.code > 500 or code == "http_error")
+    error = (Unavailable if is_passing else Error)(code, message, hint, cause.code)
     if (seconds := cause.headers.get("Retry-After", "")).isdigit():
         error.pause_seconds = int(seconds)
     return error

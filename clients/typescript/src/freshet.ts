@@ -3,6 +3,14 @@
 const RETRY_PAUSE_MS = 200;
 /** Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway. */
 const ACK_WAIT_MS = 15_000;
+/** A gateway refuses a batch that comes more slowly than this. */
+const UPLOAD_BYTES_PER_MS_MIN = 64;
+/** A gateway gives these only once it knows that a batch's `seq` is unused. */
+const UNUSED_SEQ_STATUSES = [400, 404, 409, 413, 415];
+/** It gives these before it reads a batch. */
+const UNREAD_BATCH_STATUSES = [401, 403];
+/** Once the turns of a loop over `live` have taken this long together, it skips ahead to the newest message. */
+const BUSY_MS_MAX = 50;
 /** A subscription gets some message every second, or every `everyMs`. */
 const SILENCE_MS_MAX = 10_000;
 /** Long before the connection is given up, its rows no longer pass for live. */
@@ -142,7 +150,7 @@ export class Client {
     }
   }
 
-  producer(name = Array.from(crypto.getRandomValues(new Uint32Array(4))).join("-"), seq = 1): Producer {
+  producer(name?: string, seq = 1): Producer {
     return new Producer(this.#gateways, name, seq);
   }
 
@@ -197,7 +205,7 @@ export class Client {
     }
   }
 
-  /** Gives one and the same collection after each message, so at least every second, and when `connected` turns false. */
+  /** Gives one and the same collection with the messages that have come, so at least every second, and when `connected` turns false. */
   async *live(views: string[], interest: Interest = {}): AsyncGenerator<Live> {
     const [quietMs, leave] = [QUIET_MS_MAX + (interest.everyMs ?? 0), new AbortController()];
     const [live, abort] = [new Live(quietMs), () => leave.abort()];
@@ -205,14 +213,27 @@ export class Client {
     interest.signal?.addEventListener("abort", abort);
     const messages = this.#follow(views, { ...interest, signal: leave.signal });
     try {
-      for (let next = messages.next(), wasConnected = false; ; ) {
+      for (let next = messages.next(), wasConnected = false, busyMs = 0, turnEnd = 0; ; ) {
         const step: IteratorResult<Message | null> | null = await (wasConnected ? within(quietMs, next) : next);
         if (step?.done) return;
         if (step?.value) live.apply(step.value);
         else live.disconnect();
-        if (step?.value || wasConnected) yield live;
+        const hasNews: boolean = Boolean(step?.value) || wasConnected;
         wasConnected = Boolean(step?.value);
         if (step) next = messages.next();
+        const hasNext = next.then(() => true, () => true);
+        if (wasConnected && busyMs > BUSY_MS_MAX) {
+          // The messages of some time take less than that to read. Sockets are read between any two timers.
+          if (Date.now() - turnEnd < busyMs && ((await within(1, hasNext)) ?? (await within(1, hasNext)))) continue;
+          // After a long turn, even the last of them may be old.
+          const mayBeOld = busyMs > quietMs;
+          busyMs = 0;
+          if (mayBeOld) continue;
+        }
+        const turnStart = Date.now();
+        if (hasNews) yield live;
+        turnEnd = Date.now();
+        busyMs += turnEnd - turnStart;
       }
     } finally {
       live.disconnect();
@@ -228,22 +249,34 @@ export class Producer {
   #turn: Promise<unknown> = Promise.resolve();
   /** The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost. */
   #inDoubt: string | null = null;
+  #batchId = "";
+  #name: string;
+  readonly #isNamed: boolean;
+  /** A program that names its producer may send an earlier run's batches, which are known only by their numbers. */
+  #mayReplay: boolean;
   readonly #warnings = new Set<string>();
 
   constructor(
     private readonly gateways: Gateways,
-    readonly name: string,
+    name: string | undefined,
     public seq: number,
-  ) {}
+  ) {
+    this.#name = name ?? randomName();
+    this.#mayReplay = this.#isNamed = name !== undefined;
+  }
+
+  get name(): string {
+    return this.#name;
+  }
 
   /** Resolves once the rows are durable, however long that takes. */
   async send(table: string, rows: Row[], options: { delete?: boolean } = {}): Promise<Ack> {
     const unfit = new Map<string, FreshetError>();
     const body = rows.map((row) => `${stringify(row, unfit)}\n`).join("");
-    const query = new URLSearchParams({ producer: this.name, ...(options.delete && { op: "delete" }) });
+    const path = `tables/${encodeURIComponent(table)}/rows?${options.delete ? "op=delete&" : ""}`;
     const ack = this.#turn.then(async () => {
       if (unfit.size > 0) await this.#checkIgnored(table, unfit);
-      const stored = await this.#persist(`tables/${encodeURIComponent(table)}/rows?${query}`, body);
+      const stored = await this.#store(path, body);
       if (stored.warning) this.#warnOnce(`${table}: ${stored.warning}`);
       if (stored.late_rows) this.#warnOnce(`${table}: some rows were ${LATE}`);
       return stored;
@@ -281,21 +314,44 @@ export class Producer {
     }
   }
 
-  async #persist(path: string, body: string): Promise<Ack> {
+  async #store(path: string, body: string): Promise<Ack> {
     if (this.#inDoubt !== null && this.#inDoubt !== path + body) {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
-    for (;;) {
+    if (this.#inDoubt === null) this.#batchId = `${(crypto.getRandomValues(new BigUint64Array(1))[0] >> 2n) + 1n}`;
+    const ack = await this.#persist(path, path + body, body, "application/x-ndjson").catch(async (refused) => {
+      // A batch without a format is a duplicate if its `seq` is used, and is otherwise refused.
+      const stored = this.#inDoubt && (await this.#persist(path, path + body, "", "application/octet-stream").catch(() => null));
+      if (stored) return { ...stored, rows: body.split("\n").length - 1 };
+      // A batch that is not stored may yet arrive, and the next one must not pass for it.
+      this.#mayReplay &&= this.#inDoubt !== null;
+      throw refused;
+    });
+    [this.seq, this.#inDoubt] = [this.seq + 1, null];
+    return ack;
+  }
+
+  /** Sends the body under the batch's number until it is acknowledged or refused. */
+  async #persist(path: string, batch: string, body: string, type: string): Promise<Ack> {
+    for (let silenceMs = ACK_WAIT_MS, began = Date.now(); ; ) {
+      const query = new URLSearchParams({ producer: this.name, seq: `${this.seq}`, ...(!this.#mayReplay && { batch: this.#batchId }) });
+      const [doubtBefore, sentAt] = [this.#inDoubt, Date.now()];
       try {
-        const attempt = { body, type: "application/x-ndjson", silenceMs: ACK_WAIT_MS };
-        const ack = await this.gateways.json<Ack>(`${path}&seq=${this.seq}`, attempt);
-        [this.seq, this.#inDoubt] = [this.seq + 1, null];
-        return ack;
+        return await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
       } catch (error) {
-        // A bad row was just as bad in any earlier attempt.
-        if (error instanceof FreshetError && error.status === 400) this.#inDoubt = null;
+        if (!(error instanceof FreshetError)) throw error;
+        const status = error.code === "http_error" ? 0 : (error.status ?? 0);
+        this.#inDoubt = UNUSED_SEQ_STATUSES.includes(status) ? null : UNREAD_BATCH_STATUSES.includes(status) ? doubtBefore : batch;
+        if (error.code === "seq_taken" && !this.#isNamed) {
+          // A copy of this process has the same name.
+          [this.#name, this.seq] = [randomName(), 1];
+          if (doubtBefore === null) continue;
+        }
         if (!(error instanceof Unavailable)) throw error;
-        this.#inDoubt = path + body;
+        // The time limit covers the upload too.
+        const longestMs = ACK_WAIT_MS + new Blob([body]).size / UPLOAD_BYTES_PER_MS_MIN;
+        silenceMs = Math.min(Math.max(silenceMs, 2 * (Date.now() - sentAt)), longestMs);
+        if (Date.now() - began >= ACK_WAIT_MS) this.#warnOnce(`a batch is not acknowledged yet, and is sent again: ${error.message}`);
         await sleep(error.pauseMs);
       }
     }
@@ -387,9 +443,16 @@ class Gateways {
   }
 
   async json<T>(path: string, attempt: Attempt): Promise<T> {
-    let text = "";
+    let [text, tried] = ["", this.#current];
     for await (const piece of this.text(path, attempt)) text += piece;
-    return parse(text);
+    try {
+      const answer = parse<T>(text);
+      if ("epoch" in Object(answer)) return answer;
+    } catch (error) {
+      if (!(error instanceof SyntaxError)) throw error;
+    }
+    this.#current = (tried + 1) % this.urls.length;
+    throw new Unavailable("no_answer", "The reply was cut off, or is not a gateway's.");
   }
 
   /**
@@ -469,8 +532,11 @@ class Gateways {
 async function refusal(response: Response): Promise<FreshetError> {
   const { status, statusText, headers } = response;
   const said = (await response.json().catch(() => null))?.error;
-  const { code = "http_error", message = `${status} ${statusText}`, hint = "" } = said ?? {};
-  if (status !== 408 && status !== 429 && status < 502) return new FreshetError(code, message, hint, status);
+  const isGateways = [said?.code, said?.message, said?.hint].every((it) => typeof it === "string");
+  const { code, message, hint } = isGateways ? said : { code: "http_error", message: `${status} ${statusText}`, hint: "" };
+  // A gateway's own 500 is a bug, which the next attempt would meet again.
+  const isPassing = status === 408 || status === 429 || status > 500 || (status === 500 && !isGateways);
+  if (!isPassing) return new FreshetError(code, message, hint, status);
   const pauseMs = Number(headers.get("retry-after")) * 1000 || RETRY_PAUSE_MS;
   return Object.assign(new Unavailable(code, message, hint, status), { pauseMs });
 }
@@ -556,6 +622,10 @@ function stringify(value: unknown, unfit?: Map<string, FreshetError>): string {
 /** An object's built-in class. `instanceof` would miss one from another realm, such as a frame or a test runner's sandbox. */
 function kindOf(value: unknown): string {
   return typeof value === "object" ? Object.prototype.toString.call(value).slice("[object ".length, -1) : "";
+}
+
+function randomName(): string {
+  return Array.from(crypto.getRandomValues(new Uint32Array(4))).join("-");
 }
 
 function bytea(bytes: Uint8Array): string {

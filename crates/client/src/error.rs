@@ -28,6 +28,7 @@ pub enum Error {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Refusal {
+    /// It is empty if the reply is not a gateway's, but a proxy's.
     pub code: String,
     pub message: String,
     pub hint: Option<String>,
@@ -51,21 +52,32 @@ impl Error {
         Error::Unavailable { gateway: gateway.authority().to_owned(), reason: cause.to_string() }
     }
 
+    /// The status of a refusal that is known to come from a gateway.
+    pub(crate) fn gateway_status(&self) -> Option<u16> {
+        match self {
+            Error::Refused { status, refusal } if !refusal.code.is_empty() => Some(*status),
+            _ => None,
+        }
+    }
+
     /// Classifies a reply that is not a success.
     pub(crate) async fn from_reply(reply: reqwest::Response) -> Error {
         #[derive(Deserialize)]
         struct Body {
             error: Refusal,
         }
-        let (status, gateway) = (reply.status(), reply.url().authority().to_owned());
+        let (status, url) = (reply.status(), reply.url().clone());
         let seconds = reply.headers().get("retry-after").and_then(|value| value.to_str().ok()?.parse().ok());
-        let refusal = match serde_json::from_slice::<Body>(&reply.bytes().await.unwrap_or_default()) {
-            Ok(body) => body.error,
-            Err(_) => Refusal { message: status.to_string(), ..Refusal::default() },
+        let refusal = match reply.bytes().await.map(|body| serde_json::from_slice(&body)) {
+            Ok(Ok(Body { error })) if error.hint.is_some() => error,
+            Ok(_) => Refusal { message: status.to_string(), ..Refusal::default() },
+            Err(error) => return Error::unavailable(&url, &error),
         };
         match status.as_u16() {
             429 => Error::Overloaded { retry_after: Duration::from_secs(seconds.unwrap_or(1)) },
-            502..=504 => Error::Unavailable { gateway, reason: refusal.message },
+            // A gateway's own 500 is a bug, which the next attempt would meet again.
+            500 if !refusal.code.is_empty() => Error::Refused { status: 500, refusal },
+            408 | 500.. => Error::Unavailable { gateway: url.authority().to_owned(), reason: refusal.message },
             status => Error::Refused { status, refusal },
         }
     }

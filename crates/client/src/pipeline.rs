@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::task::JoinHandle;
 
-use crate::producer::ACK_TIMEOUT;
+use crate::producer::{ACK_TIMEOUT, leaves_doubt};
 use crate::{Ack, Batch, Error, Producer};
 
 /// Enough for a gateway to decode on several cores while earlier batches wait for their epoch.
@@ -18,6 +18,11 @@ const WINDOW_MAX: usize = 8;
 const PROMPT: Duration = Duration::from_secs(2);
 
 type Attempt = JoinHandle<Result<Ack, Error>>;
+
+/// Whether an attempt that has failed so may still be on its way to a gateway.
+fn may_yet_arrive(error: &Error) -> bool {
+    leaves_doubt(error, false) && !matches!(error, Error::Refused { status: 413, .. } | Error::Overloaded { .. })
+}
 
 pub struct Pipeline {
     producer: Producer,
@@ -55,9 +60,12 @@ impl Pipeline {
             self.producer.next_seq += 1;
             return Ok(Some((batch, ack)));
         }
+        if attempt.as_ref().is_err_and(|error| leaves_doubt(error, false)) {
+            self.producer.in_doubt.get_or_insert_with(|| batch.clone());
+        }
         let outcome = self.producer.send(&batch).await;
-        if outcome.is_err() {
-            self.has_lost_attempt |= matches!(attempt, Err(Error::Unavailable { .. }));
+        if let Err(error) = &outcome {
+            self.has_lost_attempt |= may_yet_arrive(error) || attempt.is_err_and(|error| may_yet_arrive(&error));
             self.given_up = vec![batch.clone()];
             for (batch, _, later) in self.under_way.drain(..) {
                 self.given_up.push(batch);
@@ -68,12 +76,11 @@ impl Pipeline {
         outcome.map(|ack| Some((batch, ack)))
     }
 
-    /// Goes on as another producer after a refusal, and returns the batches that were given up. `None` if the cluster has
-    /// stored the refused one after all, which a proxy that refuses it can't know.
-    pub async fn begin_again(&mut self, producer: Producer) -> Result<Option<Vec<Batch>>, Error> {
-        let Some(refused) = self.given_up.first() else { return Ok(None) };
-        let is_stored = self.producer.stored_batches(&refused.table).await? >= self.producer.next_seq;
-        Ok((!is_stored).then(|| std::mem::replace(self, Pipeline::new(producer)).given_up))
+    /// Goes on as another producer after a refusal, and returns the batches that were given up. `None` if the refused one
+    /// may be stored after all.
+    pub fn begin_again(&mut self, producer: Producer) -> Option<Vec<Batch>> {
+        let is_refused = !self.given_up.is_empty() && !self.producer.is_in_doubt();
+        is_refused.then(|| std::mem::replace(self, Pipeline::new(producer)).given_up)
     }
 
     /// Whether a batch that has failed, or was given up, may be stored all the same.

@@ -1,10 +1,12 @@
 //! Sends batches so that each takes effect exactly once. A batch keeps its `seq` until it is acknowledged or
 //! permanently refused.
+//!
+//! Only a gateway's own reply says whether a batch is stored. A proxy may give any status after passing the batch on.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, Epoch, Error, Refusal};
@@ -59,8 +61,8 @@ pub struct Batch {
     /// Whether the rows are keys to remove, instead of rows to write.
     pub delete: bool,
     pub body: Bytes,
-    /// Further fields with their values, for each row that has no field for their columns.
-    pub defaults: Vec<(String, String)>,
+    /// Further fields with their values, for each row that has no field for their columns. `None` is NULL.
+    pub defaults: Vec<(String, Option<String>)>,
 }
 
 impl Batch {
@@ -88,16 +90,39 @@ pub struct Ack {
 impl Client {
     /// Makes one attempt to send a producer's batch. `seq` is the batch's number, counted from 1.
     pub async fn ingest(&self, producer: &str, seq: u64, batch: &Batch, timeout: Duration) -> Result<Ack, Error> {
+        self.ingest_as(producer, (seq, None), batch, timeout).await
+    }
+
+    /// With an id, the batch is refused if another has its `seq`.
+    async fn ingest_as(
+        &self,
+        producer: &str,
+        (seq, id): (u64, Option<u64>),
+        batch: &Batch,
+        timeout: Duration,
+    ) -> Result<Ack, Error> {
         let mut parameters = vec![("producer", producer.to_owned()), ("seq", seq.to_string())];
+        parameters.extend(id.map(|id| ("batch", id.to_string())));
         if batch.delete {
             parameters.push(("op", "delete".to_owned()));
         }
-        let names = Vec::from_iter(batch.defaults.iter().map(|(field, _)| format!("default.{field}")));
-        parameters.extend(names.iter().zip(&batch.defaults).map(|(name, (_, value))| (&**name, value.clone())));
+        let name =
+            |(field, value): &(_, Option<_>)| format!("{}.{field}", if value.is_some() { "default" } else { "null" });
+        let names = Vec::from_iter(batch.defaults.iter().map(name));
+        let values = batch.defaults.iter().map(|(_, value)| value.clone().unwrap_or_default());
+        parameters.extend(names.iter().map(String::as_str).zip(values));
         self.json(Method::POST, &["tables", &batch.table, "rows"], &parameters, |request| {
             request.header("content-type", batch.format.content_type()).body(batch.body.clone()).timeout(timeout)
         })
         .await
+    }
+
+    /// Makes one attempt to learn whether a `seq` is used. A batch without a format is then a duplicate, and is otherwise
+    /// refused.
+    async fn ask_if_stored(&self, producer: &str, seq: u64, table: &str) -> Result<Ack, Error> {
+        let parameters = [("producer", producer.to_owned()), ("seq", seq.to_string())];
+        let empty = |request: RequestBuilder| request.header("content-length", 0).timeout(ACK_TIMEOUT);
+        self.json(Method::POST, &["tables", table, "rows"], &parameters, empty).await
     }
 }
 
@@ -108,14 +133,16 @@ pub struct Producer {
     pub(crate) name: String,
     pub(crate) next_seq: u64,
     /// The batch that may have used up `next_seq`. Another in its place would be taken for a duplicate, and lost.
-    in_doubt: Option<Batch>,
+    pub(crate) in_doubt: Option<Batch>,
+    /// The next batch's id, if a proxy has refused one under `next_seq` and may yet pass it on.
+    batch_id: Option<u64>,
 }
 
 impl Producer {
     /// A producer that starts at batch 1. If the name was used before, the batches that were already stored under it
     /// are answered as duplicates, so an interrupted load can be repeated from its start.
     pub fn new(client: Client, name: impl Into<String>) -> Producer {
-        Producer { client, name: name.into(), next_seq: 1, in_doubt: None }
+        Producer { client, name: name.into(), next_seq: 1, in_doubt: None, batch_id: None }
     }
 
     /// Sends the batch until it is acknowledged or permanently refused, however long the cluster is unavailable.
@@ -128,13 +155,22 @@ impl Producer {
             let refusal = Refusal { code: "in_doubt".into(), message, hint, ..Refusal::default() };
             return Err(Error::Refused { status: 409, refusal });
         }
-        let (outcome, was_unanswered) = self.send_as(self.next_seq, batch).await;
-        match outcome {
-            Ok(_) => (self.next_seq, self.in_doubt) = (self.next_seq + 1, None),
-            // The gateway gives these only once it knows that the number is unused.
-            Err(Error::Refused { status: 400 | 404 | 409 | 413 | 415, .. }) => self.in_doubt = None,
-            Err(Error::Refused { .. }) if !was_unanswered => {}
-            Err(_) => self.in_doubt = Some(batch.clone()),
+        let Producer { client, name, next_seq, in_doubt, batch_id } = self;
+        let was_in_doubt = in_doubt.replace(batch.clone()).is_some();
+        let number = (*next_seq, *batch_id);
+        let attempt = |timeout| client.ingest_as(name, number, batch, timeout);
+        let (mut outcome, was_repeated) = persist(client, batch.body.len(), attempt).await;
+        if outcome.as_ref().is_err_and(|error| leaves_doubt(error, was_in_doubt || was_repeated)) {
+            match persist(client, 0, |_| client.ask_if_stored(name, *next_seq, &batch.table)).await.0 {
+                // Only the answer to the batch itself counts its rows.
+                Ok(ack) => outcome = Ok(attempt(ACK_TIMEOUT).await.unwrap_or(ack)),
+                Err(error) if leaves_doubt(&error, true) => return outcome,
+                Err(_) => *batch_id = Some(rand::random_range(1..1 << 63)),
+            }
+        }
+        *in_doubt = None;
+        if outcome.is_ok() {
+            (*next_seq, *batch_id) = (*next_seq + 1, None);
         }
         outcome
     }
@@ -147,27 +183,45 @@ impl Producer {
     /// How many batches the cluster has stored under this producer's name. It asks by sending `table` an empty batch
     /// that skips ahead.
     pub async fn stored_batches(&self, table: &str) -> Result<u64, Error> {
-        match self.send_as(i64::MAX as u64, &Batch::new(table, Format::Ndjson, "")).await.0 {
+        let (client, empty) = (&self.client, Batch::new(table, Format::Ndjson, ""));
+        match persist(client, 0, |timeout| client.ingest(&self.name, i64::MAX as u64, &empty, timeout)).await.0 {
             Err(Error::Refused { refusal: Refusal { expected_seq: Some(next), .. }, .. }) => Ok(next - 1),
             other => other.map(|_| i64::MAX as u64),
         }
     }
+}
 
-    /// Also tells whether an attempt on the way had no answer.
-    async fn send_as(&self, seq: u64, batch: &Batch) -> (Result<Ack, Error>, bool) {
-        let (mut timeout, mut was_unanswered) = (ACK_TIMEOUT, false);
-        loop {
-            let began = Instant::now();
-            match self.client.ingest(&self.name, seq, batch, timeout).await {
-                Err(Error::Overloaded { retry_after }) => tokio::time::sleep(retry_after).await,
-                Err(Error::Unavailable { .. }) => {
-                    was_unanswered = true;
-                    timeout = next_timeout(timeout, began.elapsed(), batch.body.len());
-                    tokio::time::sleep(RETRY_PAUSE).await
-                }
-                outcome => return (outcome, was_unanswered),
+/// Whether a batch may be stored, after an attempt has failed so.
+pub(crate) fn leaves_doubt(error: &Error, was_in_doubt: bool) -> bool {
+    match error.gateway_status() {
+        // A gateway gives these only once it knows that the number is unused.
+        Some(400 | 404 | 409 | 413 | 415) => false,
+        // It gives these before it reads the batch.
+        Some(401 | 403) => was_in_doubt,
+        _ => true,
+    }
+}
+
+/// Makes attempts, each with a time limit, until one is acknowledged or refused. Also tells whether it took several.
+async fn persist<F: Future<Output = Result<Ack, Error>>>(
+    client: &Client,
+    body_bytes: usize,
+    attempt: impl Fn(Duration) -> F,
+) -> (Result<Ack, Error>, bool) {
+    let (mut timeout, mut was_repeated) = (ACK_TIMEOUT, false);
+    loop {
+        let began = Instant::now();
+        let pause = match attempt(timeout).await {
+            Err(Error::Overloaded { retry_after }) => retry_after,
+            Err(Error::Unavailable { .. }) => RETRY_PAUSE,
+            Err(Error::Malformed(_)) => {
+                client.turn_to_next_gateway();
+                RETRY_PAUSE
             }
-        }
+            outcome => return (outcome, was_repeated),
+        };
+        (timeout, was_repeated) = (next_timeout(timeout, began.elapsed(), body_bytes), true);
+        tokio::time::sleep(pause).await;
     }
 }
 
@@ -188,7 +242,7 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let client = Client::new(&[listener.local_addr().unwrap().to_string()], None).unwrap();
         std::thread::spawn(move || {
-            for status in [503, 401, 200, 200] {
+            for status in [503, 401, 401, 200, 200] {
                 let (mut socket, _) = listener.accept().unwrap();
                 BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
                 let body = r#"{"epoch": 1, "rows": 0, "duplicate": true}"#;

@@ -98,7 +98,7 @@ pub fn decode_each(
 pub fn decode_with_defaults(
     format: Format,
     body: &[u8],
-    defaults: &[(String, String)],
+    defaults: &[(String, Option<String>)],
     table: &Table,
     (operation, now): (Operation, Timestamp),
     take: &mut dyn FnMut(Vec<ArrayRef>),

@@ -32,7 +32,7 @@ pub(crate) struct Target<'a> {
     table: &'a Table,
     pub names: FieldNames<'a>,
     /// Some columns, each with its text for the rows that have no field for it.
-    defaults: Vec<(usize, &'a str)>,
+    defaults: Vec<(usize, Option<&'a str>)>,
     operation: Operation,
     /// What the table's own defaults read as `now()`. Without it they do not apply.
     now: Option<Timestamp>,
@@ -140,18 +140,19 @@ impl<'a> Target<'a> {
     }
 
     /// Sets the batch's own defaults, and makes those of the table apply where these do not.
-    pub fn set_defaults(&mut self, defaults: &'a [(String, String)], now: Timestamp) -> Result<(), RowError> {
+    pub fn set_defaults(&mut self, defaults: &'a [(String, Option<String>)], now: Timestamp) -> Result<(), RowError> {
         if self.has_whole_rows() {
             self.now = Some(now);
             self.table.constraints.defaults.keys().for_each(|column| self.slots[*column].missing = Some(Vec::new()));
         }
         let columns = self.names.columns(defaults.iter().map(|(field, _)| &**field))?;
-        self.defaults = columns.into_iter().zip(defaults).filter_map(|(at, (_, text))| Some((at?, &**text))).collect();
+        self.defaults =
+            columns.into_iter().zip(defaults).filter_map(|(at, (_, text))| Some((at?, text.as_deref()))).collect();
         Ok(())
     }
 
-    /// The text that a column gets in a row that has no field for it.
-    pub fn default(&self, column: usize) -> Option<&'a str> {
+    /// The text that a column gets in a row that has no field for it. `Some(None)` is NULL.
+    pub fn default(&self, column: usize) -> Option<Option<&'a str>> {
         self.defaults.iter().find(|(other, _)| *other == column).map(|(_, text)| *text)
     }
 
@@ -342,8 +343,10 @@ impl<'a> Target<'a> {
         for at in 0..self.defaults.len() {
             let (column, text) = self.defaults[at];
             if self.field_of(column).is_none() && !self.slots[column].is_in_header {
-                self.reserve(text.len())?;
-                self.set(column, text)?;
+                match text {
+                    Some(text) => self.reserve(text.len()).and_then(|()| self.set(column, text))?,
+                    None => self.set_null(column)?,
+                }
             }
         }
         Ok(())

@@ -72,6 +72,8 @@ pub struct Admission {
     pub(crate) writer: Option<WriterId>,
     /// As [`Batch::arrived`].
     pub(crate) arrived: Option<Epoch>,
+    /// As [`Batch::marks`].
+    pub(crate) marks: Vec<(Arc<str>, u64)>,
 }
 
 impl Gateway {
@@ -98,6 +100,7 @@ impl Gateway {
             read: None,
             writer: None,
             arrived,
+            marks: Vec::new(),
         })
     }
 
@@ -160,16 +163,20 @@ impl Admission {
         mut self,
         format: Format,
         body: Bytes,
-        defaults: Vec<(String, String)>,
+        defaults: Vec<(String, Option<String>)>,
     ) -> Result<(Acknowledgement, Option<String>)> {
         let (gateway, destination, client) = (self.gateway.clone(), self.destination.clone(), self.client.clone());
-        let arrived = self.arrived;
+        let (arrived, marks) = (self.arrived, self.marks.clone());
         for _ in 0..REREADS_MAX {
             match self.ingest_once(format, body.clone(), defaults.clone()).await {
                 Err(error) if error.code == TABLE_CHANGED => {}
                 outcome => return outcome,
             }
-            self = Admission { arrived, ..gateway.admit(destination.clone(), &client, body.len()).await? };
+            self = Admission {
+                arrived,
+                marks: marks.clone(),
+                ..gateway.admit(destination.clone(), &client, body.len()).await?
+            };
         }
         self.ingest_once(format, body, defaults).await
     }
@@ -178,7 +185,7 @@ impl Admission {
         self,
         format: Format,
         body: Bytes,
-        defaults: Vec<(String, String)>,
+        defaults: Vec<(String, Option<String>)>,
     ) -> Result<(Acknowledgement, Option<String>)> {
         let operation = (self.destination.operation, self.gateway.uplink.now());
         let (warn, mut warning) = tokio::sync::oneshot::channel();
@@ -205,7 +212,7 @@ impl Admission {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
         let tried = (id, self.table().1.alterations.version);
-        let (read, writer, arrived) = (self.read, self.writer, self.arrived);
+        let (read, writer, arrived, marks) = (self.read, self.writer, self.arrived, self.marks);
         let prepare = move || {
             let table = &version.catalog.tables[&id];
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
@@ -217,7 +224,8 @@ impl Admission {
             })?;
             write.event_times = times.bounds(horizon);
             let keys = vec![WrittenKeys { table: id, keys, is_checked: read.is_some() }];
-            let batch = Batch { sequence: destination.sequence, keys, read, writer, arrived, ..Batch::default() };
+            let batch =
+                Batch { sequence: destination.sequence, marks, keys, read, writer, arrived, ..Batch::default() };
             Ok((Upload { batch, writes: vec![write] }, times))
         };
         let (upload, times, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {

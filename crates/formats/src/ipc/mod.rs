@@ -127,12 +127,12 @@ impl Fields {
             let run = sources.into_iter().zip(target.types()).enumerate().map(|(column, (source, ty))| match source {
                 Some(array) => convert::convert(array, column, ty, target),
                 None => match target.default(column) {
-                    Some(text) => {
+                    Some(Some(text)) => {
                         target.reserve(text.len() * rows)?;
                         convert::convert(Arc::new(StringArray::new_repeated(text, rows)), column, ty, target)
                     }
                     None if target.has_table_default(column) => target.table_default(column, rows),
-                    None => Ok(new_null_array(&data_type(ty), rows)),
+                    None | Some(None) => Ok(new_null_array(&data_type(ty), rows)),
                 },
             });
             let run = run.collect::<Result<_, _>>()?;

@@ -114,7 +114,7 @@ fn a_column_with_a_default_is_not_sought_in_other_fields() {
     let nested = columnar(vec![("id", number(1)), ("meta", meta)]);
     let nested = nested.into_iter().chain([(Ndjson, br#"{"id": 1, "meta": {"v": 2}}"#.into())]);
     for (format, body) in nested.chain(bodies(&["id", "_v"])) {
-        let (defaults, mut found) = ([("v".to_owned(), "7".to_owned())], None);
+        let (defaults, mut found) = ([("v".to_owned(), Some("7".to_owned()))], None);
         let mut take = |piece: Vec<ArrayRef>| found = Some(freshet_rows::value_at(&piece[1], 0));
         decode_with_defaults(
             format,
@@ -163,7 +163,7 @@ fn a_default_fills_a_column_without_a_field_and_any_other_is_reported() {
         (&["id"], "x", Value::Null, Some(warning.to_owned())),
     ] {
         for (format, body) in bodies(fields) {
-            let (defaults, mut found) = ([(default.to_owned(), "7".to_owned())], None);
+            let (defaults, mut found) = ([(default.to_owned(), Some("7".to_owned()))], None);
             let mut take = |piece: Vec<ArrayRef>| found = Some(freshet_rows::value_at(&piece[1], 0));
             let said = decode_with_defaults(
                 format,

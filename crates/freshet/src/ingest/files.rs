@@ -19,7 +19,7 @@ use super::local::LocalReader;
 use super::object::ObjectReader;
 
 /// How Hive and Spark write NULL in a folder's name.
-const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+pub const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub trait Contents: AsyncRead + AsyncSeek + Send + Unpin {}
 
@@ -61,12 +61,11 @@ impl File {
         Ok(format!("{:x}", hasher.digest128()))
     }
 
-    /// The fields that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.csv`.
-    pub fn partitions(&self) -> Vec<(String, String)> {
+    /// The fields that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.csv`. `None` is NULL.
+    pub fn partitions(&self) -> Vec<(String, Option<String>)> {
         let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
         let folders = self.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-        let given = folders.filter(|(_, value)| *value != NULL_PARTITION);
-        given.map(|(name, value)| (decoded(name), decoded(value))).collect()
+        folders.map(|(name, value)| (decoded(name), (value != NULL_PARTITION).then(|| decoded(value)))).collect()
     }
 
     fn local_path(&self) -> &Path {

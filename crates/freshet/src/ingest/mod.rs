@@ -148,7 +148,7 @@ struct Load<'a> {
     stored_batches: u64,
     /// Those of the file that is being sent.
     format: Format,
-    partitions: Vec<(String, String)>,
+    partitions: Vec<(String, Option<String>)>,
     /// The gateways' warnings that have been shown.
     warnings: BTreeSet<String>,
     /// The progress, in bytes of the files.
@@ -245,7 +245,7 @@ impl Load<'_> {
 
     /// After a batch was refused as too large, cuts it and all later ones into smaller ones. Tells whether that was possible.
     async fn send_less(&mut self) -> Result<bool> {
-        let Some(given_up) = self.pipeline.begin_again(unnamed(&self.client)).await? else { return Ok(false) };
+        let Some(given_up) = self.pipeline.begin_again(unnamed(&self.client)) else { return Ok(false) };
         self.batch_bytes = self.batch_bytes.min(given_up[0].body.len()) / 3;
         if self.batch_bytes < BATCH_BYTES_MIN {
             return Ok(false);

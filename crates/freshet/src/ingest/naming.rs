@@ -14,13 +14,18 @@ use freshet_client::{Batch, Client, Format, Producer};
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::files::File;
+use super::files::{File, NULL_PARTITION};
 use super::{Cutter, Flags, parquet, smaller};
 
 const TAKEN: u64 = 1;
 const HAS_FAILED: u64 = 2;
 /// So many positions are asked for at once, since each answer takes over half a second.
 const QUESTIONS_MAX: usize = 32;
+
+/// Partitions as they go into the names of producers, which must stay the same for a load to be resumed.
+fn spelled(partitions: &[(String, Option<String>)]) -> Vec<(&str, &str)> {
+    partitions.iter().map(|(name, value)| (&**name, value.as_deref().unwrap_or(NULL_PARTITION))).collect()
+}
 
 /// A load that has a name.
 pub struct Named<'a> {
@@ -44,8 +49,14 @@ impl<'a> Named<'a> {
         files: &mut [File],
     ) -> Result<(Named<'a>, Producer, u64)> {
         // The table is known by its OID, so that a new table with the same name is not taken for it.
-        let find_table = format!("SELECT oid FROM pg_class WHERE relname = '{}'", flags.table.replace('\'', "''"));
-        let target = format!("{name:?} {:?} {}", client.sql(&find_table).await?.rows, flags.delete);
+        let find_table = format!(
+            "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
+             WHERE CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname = '{}'",
+            flags.table.replace('\'', "''")
+        );
+        let found = client.select(&find_table, 0).await?.rows;
+        ensure!(!found.is_empty(), "there is no table \"{}\"", flags.table);
+        let target = format!("{name:?} {found:?} {}", flags.delete);
         let mut load =
             Named { client, flags, name: format!("{name:?}"), target, digest: Xxh3::new(), batches_to_skip: 0 };
         let mut description = format!("rows {}", load.target);
@@ -55,7 +66,7 @@ impl<'a> Named<'a> {
         for file in files.iter_mut() {
             let digest = file.digest().with_context(|| format!("can't read {}", file.name))?;
             let format = flags.format_of(file);
-            description += &format!(" {digest} {format:?} {:?}", file.partitions());
+            description += &format!(" {digest} {format:?} {:?}", spelled(&file.partitions()));
         }
 
         let (mut start, mut position, mut taken_at) = (load.name.clone(), load.position(&load.name).await?, TAKEN);
@@ -83,9 +94,9 @@ impl<'a> Named<'a> {
     }
 
     /// Notes that the next batch is stored.
-    pub fn pass(&mut self, body: &[u8], partitions: &[(String, String)]) {
+    pub fn pass(&mut self, body: &[u8], partitions: &[(String, Option<String>)]) {
         self.digest.update(&xxh3_128(body).to_le_bytes());
-        partitions.iter().for_each(|partition| self.digest.update(format!("{partition:?}").as_bytes()));
+        spelled(partitions).iter().for_each(|partition| self.digest.update(format!("{partition:?}").as_bytes()));
     }
 
     /// Leaves a checkpoint. It must be certain that no batch is stored beyond those that have passed.

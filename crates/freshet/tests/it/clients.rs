@@ -196,7 +196,7 @@ async fn watch_mangles_json() {
     }
 }
 
-fn compile(into: &Path) {
+pub fn compile(into: &Path) {
     let modules = std::env::var("NODE_PATH").expect("scripts/test installs TypeScript, and sets NODE_PATH");
     let mut tsc = Command::new("tsc");
     tsc.current_dir(in_repository("clients/typescript")).args(["--typeRoots", &format!("{modules}/@types")]);

@@ -117,7 +117,8 @@ impl Sample {
         let mut default = || {
             let text = damaged(*SAMPLES.choose(rng).unwrap().1.choose(rng).unwrap(), rng);
             let name = damaged(&*self.table.columns.choose(rng).unwrap().name, rng);
-            rng.random_bool(0.1).then(|| [name, text].map(|it| String::from_utf8_lossy(&it).into_owned()).into())
+            let [name, text] = [name, text].map(|it| String::from_utf8_lossy(&it).into_owned());
+            rng.random_bool(0.1).then(|| (name, rng.random_bool(0.9).then_some(text)))
         };
         let defaults = Vec::from_iter([default(), default()].into_iter().flatten());
         let decode = || {

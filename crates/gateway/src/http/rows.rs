@@ -1,6 +1,7 @@
 //! `POST /v1/tables/{table}/rows`.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -40,6 +41,7 @@ pub(super) async fn ingest(
         grant.scope(&mut destination).map(|()| destination)
     });
     let sequence = destination.as_ref().ok().and_then(|destination| destination.sequence.clone());
+    let batch_mark = sequence.as_ref().map(mark_of_batch_id).zip(parameters.number("batch").ok().flatten());
     let mut warning = None;
     let receive = async {
         let upload = upload?;
@@ -51,9 +53,9 @@ pub(super) async fn ingest(
         match admit.await {
             Ok((mut admission, format)) => {
                 admission.arrived = gateway.uplink.cluster().sealed_epoch_at(arrival).or(admission.arrived);
+                admission.marks.extend(batch_mark.clone());
                 let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
-                let (acknowledgement, noted) =
-                    admission.ingest(format, body, parameters.with_prefix("default.")).await?;
+                let (acknowledgement, noted) = admission.ingest(format, body, defaults(&parameters)?).await?;
                 warning = noted;
                 Ok(acknowledgement)
             }
@@ -67,6 +69,13 @@ pub(super) async fn ingest(
         (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await?,
         (outcome, _) => outcome?,
     };
+    if duplicate
+        && let Some((mark, id)) = batch_mark
+        && gateway.position(&mark).await? != id
+    {
+        return Err(Error::new(Kind::Conflict, "seq_taken", "another batch of this producer has taken its `seq`")
+            .hint("Give each process a producer of its own, and send a batch only once the last is acknowledged."));
+    }
     Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, late_rows, duplicate, warning }))
 }
 
@@ -103,7 +112,25 @@ fn destination(table: String, parameters: &Parameters) -> Result<Destination> {
         (Some(producer), Some(seq @ 1..)) => Some(Sequence { producer: producer.into(), first: seq, last: seq }),
         _ => return Err(invalid("`producer` and `seq` go together, and `seq` counts from 1")),
     };
+    if parameters.number("batch")?.is_some_and(|id| id == 0 || sequence.is_none()) {
+        return Err(invalid("`batch` is a number above 0, and needs `producer` and `seq`"));
+    }
     Ok(Destination { table, operation, sequence })
+}
+
+/// The mark in which the log keeps the id of a producer's newest batch.
+fn mark_of_batch_id(sequence: &Sequence) -> Arc<str> {
+    format!("{}batch:{}", sources::PRODUCER_PREFIX, sequence.producer).into()
+}
+
+/// What columns get in the rows that have no field for them. `None` is NULL.
+fn defaults(parameters: &Parameters) -> Result<Vec<(String, Option<String>)>> {
+    let values = parameters.with_prefix("default.").into_iter().map(|(field, value)| Ok((field, Some(value))));
+    let nulls = parameters.with_prefix("null.").into_iter().map(|(field, value)| match value.is_empty() {
+        true => Ok((field, None)),
+        false => Err(invalid(format!("`null.{field}` takes no value"))),
+    });
+    values.chain(nulls).collect()
 }
 
 fn format(headers: &HeaderMap) -> Result<Format> {
