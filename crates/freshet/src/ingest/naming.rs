@@ -11,6 +11,7 @@
 
 use anyhow::{Context, Result, ensure};
 use freshet_client::{Batch, Client, Format, Producer};
+use freshet_plan::cut_name;
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
@@ -49,10 +50,14 @@ impl<'a> Named<'a> {
         files: &mut [File],
     ) -> Result<(Named<'a>, Producer, u64)> {
         // The table is known by its OID, so that a new table with the same name is not taken for it.
+        let is_called = |(schema, own): (&str, &str)| {
+            let [schema, own] = [schema, cut_name(own)].map(|name| name.replace('\'', "''"));
+            format!("nspname = '{schema}' AND relname = '{own}'")
+        };
+        let readings = [("public", &*flags.table)].into_iter().chain(flags.table.split_once('.'));
         let find_table = format!(
-            "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
-             WHERE CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname = '{}'",
-            flags.table.replace('\'', "''")
+            "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE {} ORDER BY 1",
+            Vec::from_iter(readings.map(is_called)).join(" OR ")
         );
         let found = client.select(&find_table, 0).await?.rows;
         ensure!(!found.is_empty(), "there is no table \"{}\"", flags.table);

@@ -218,11 +218,14 @@ async fn named_load_skips_new_table_in_schema() {
     let (directory, cluster) = cluster(|layout| layout).await;
     let (client, file) = (cluster.client(), directory.path().join("t.csv"));
     std::fs::write(&file, "id\n1\n").unwrap();
+    let long_name = "x".repeat(70);
     let load = |table, name| {
         freshet(&format!("ingest {table} {} --producer {name} -g {}", file.display(), client.gateways()[0]))
     };
     client.sql("CREATE TABLE t (id INT)").await.unwrap();
     succeeds(&mut load("t", "first"));
+    client.sql(&format!("CREATE TABLE {long_name} (id INT)")).await.unwrap();
+    succeeds(&mut load(&long_name, "long"));
     client
         .sql("CREATE SCHEMA dev; CREATE SCHEMA prod; CREATE TABLE dev.t (id INT); CREATE TABLE prod.t (id INT)")
         .await

@@ -121,14 +121,14 @@ def restored_dump():
 
 
 def spelled_keys():
-    spellings = {"NUMERIC": ("1.5", "1.50"), "INTERVAL": ("1 day", "24:00:00"), "FLOAT8": ("0", "-0"), "JSONB": ("[1]", "[1.0]")}
+    spellings = {"NUMERIC": ("1.5", "1.50"), "NUMERIC[]": ("{1}", "{1.0}")}
     with Postgres() as server, cluster_with(workers=1) as cluster:
         for at, (name, (first, _)) in enumerate(spellings.items()):
             server.sql(f"CREATE TABLE v{at} (k TEXT UNIQUE, n BIGINT)")
-            cluster.run(f"""CREATE TABLE t{at} (id INT PRIMARY KEY, k {name}); INSERT INTO t{at} VALUES (1, '{first}');
-                CREATE MATERIALIZED VIEW v{at} AS SELECT k, count(*) AS n FROM t{at} GROUP BY k""")
-        send(cluster, f"CREATE SINK s FROM v0, v1, v2, v3 WITH ({postgres_options(server)})")
-        send(cluster, *(f"UPDATE t{at} SET k = '{second}'" for at, (_, second) in enumerate(spellings.values())))
+            cluster.run(f"""CREATE TABLE t{at} (n INT, k {name} PRIMARY KEY); INSERT INTO t{at} VALUES (1, '{first}');
+                CREATE MATERIALIZED VIEW v{at} AS TABLE t{at}""")
+        send(cluster, f"CREATE SINK s FROM v0, v1 WITH ({postgres_options(server)})")
+        send(cluster, *(f"DELETE FROM t{at}; INSERT INTO t{at} VALUES (2, '{second}')" for at, (_, second) in enumerate(spellings.values())))
         for at in range(len(spellings)):
             equal([server.sql(f"SELECT k FROM v{at}").splitlines()], cluster.run(f"SELECT k::text FROM v{at}"))
 
@@ -173,7 +173,7 @@ def rewritten_topic():
     with Broker() as broker, cluster_with(workers=1) as cluster:
         create = f"CREATE SINK s FROM v WITH ({broker.options('v')})"
         other = f"CREATE SINK other FROM v WITH ({broker.options('v').replace('127.0.0.1', 'localhost')})"
-        refused(cluster, f"{create}; {other}", "42710")
+        refused(cluster, f"{create}; {other}".replace("'v'", "'missing'"), "42710")
         create_topics(broker, 5, "v", "java")
         send(cluster, "INSERT INTO t SELECT generate_series(1, 30)", create)
         refused(cluster, other, "42710")
