@@ -294,7 +294,7 @@ impl Engine for Dataflow {
     fn trim(&self, work: &mut Work, catalog: &[u8]) {
         if let Ok(catalog) = Catalog::decode(catalog) {
             let catalog = catalog.into_team(&self.team);
-            crate::circuit::trim(work, &catalog, &self.lanes[0].left_out(&catalog));
+            crate::circuit::trim(work, &catalog, &self.lanes[0].left_out(&catalog, work.epoch));
         }
     }
 

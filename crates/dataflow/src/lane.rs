@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
-use freshet_plan::TeamCatalog;
+use freshet_plan::{Relation, TeamCatalog};
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::results::{Failure, Source};
@@ -77,9 +77,9 @@ pub struct Lane {
     previous: Option<Previous>,
     /// A stage was cut short, and may have left its rows in the operators.
     is_torn: bool,
-    /// The [`Work::built`] and [`Work::is_restoring`] that the circuit was made for. `None` if the catalog or the layout has
-    /// changed since.
-    compiled: Option<(CatalogVersion, bool)>,
+    /// The [`Work::built`] and [`Work::is_restoring`] that the circuit was made for, and how many stops had begun to hold.
+    /// `None` if the catalog or the layout has changed since.
+    compiled: Option<(CatalogVersion, bool, usize)>,
 }
 
 /// The last epoch that began in this generation.
@@ -156,12 +156,13 @@ impl Lane {
     /// Opens an epoch with its first step in this generation, unless nothing can change in it on any member.
     pub fn open(&mut self, work: &Work, step: Step) -> Result<bool, Halt> {
         self.state.enter(step);
-        let wanted = (work.built, work.is_restoring());
+        let onsets = self.layout.iter().flat_map(|layout| layout.stopped_since.epochs());
+        let wanted = (work.built, work.is_restoring(), onsets.filter(|onset| *onset <= work.epoch).count());
         let first = self.compiled.replace(wanted) != Some(wanted);
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
-            let stopped = self.left_out(&self.catalog);
+            let stopped = self.left_out(&self.catalog, work.epoch);
             let is_torn = std::mem::take(&mut self.is_torn);
             let mut spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
             spares.cells = std::mem::take(&mut self.circuit.cells);
@@ -218,16 +219,21 @@ impl Lane {
         self.state.retain_nodes(epoch, is_kept);
     }
 
-    /// What is stopped under this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
-    pub fn left_out(&self, catalog: &TeamCatalog) -> BTreeSet<ViewId> {
+    /// What is stopped in an epoch with this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
+    pub fn left_out(&self, catalog: &TeamCatalog, epoch: Epoch) -> BTreeSet<ViewId> {
         let Some(layout) = &self.layout else { return BTreeSet::new() };
-        let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, catalog.version));
+        let since = &layout.stopped_since;
+        let for_sinks = catalog.relations_behind(catalog.sinks.followed().map(|(_, it)| Relation::View(it.view)));
+        let is_owed = |view| since.spares(view, epoch) && for_sinks.contains(&Relation::View(view));
+        let stops = layout.stopped.iter().filter(|stop| since.holds(stop.view, catalog.version) && !is_owed(stop.view));
         let stops: Vec<Failure> = stops.cloned().collect();
+        let tables = layout.stopped_tables.iter().filter(|stop| !since.spares(ViewId(stop.table.0), epoch));
+        let tables: Vec<StoppedTable> = tables.cloned().collect();
         let of_build = [ViewId::of_replan, ViewId::of_ended_replan, ViewId::of_given_up];
         let replan = catalog.build.as_ref().map(|build| of_build.map(|id_of| id_of(build.version)));
         let is_other = |view: &ViewId| replan.is_some_and(|ids| ids.contains(view)) || view.is_narrowing();
         let others = stops.iter().map(|stop| stop.view).filter(is_other);
-        catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
+        catalog.stopped_views(&stops, &tables).into_keys().chain(others).collect()
     }
 
     pub fn is_open(&self, epoch: Epoch) -> bool {

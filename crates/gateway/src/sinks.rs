@@ -96,6 +96,9 @@ impl Gateway {
 
     /// Moves the views that [sinks lack](Self::views_that_sinks_lack), and waits until their teams have built them.
     pub(crate) async fn fetch_views_for_sinks(&self, running: &Running, views: Vec<(ViewId, TeamId)>) -> Result<()> {
+        for (view, team) in &views {
+            self.until_fork_has_caught_up(*view, team.pool()).await?;
+        }
         let teams = Vec::from_iter(views.iter().map(|(_, team)| team.clone()));
         let change = move |catalog: &mut Catalog| Ok(freshet_sharing::move_views(catalog, &views));
         self.change_catalog(Planner::Statement { running, builds: true }, change).await?;
@@ -103,6 +106,17 @@ impl Gateway {
         let are_built = |sealed: &Sealed| teams.iter().all(|team| sealed.ready_in(team) >= version);
         self.uplink.until(|cluster| cluster.newest().filter(are_built)).await;
         Ok(())
+    }
+
+    /// Names the epochs that a sink has netted. One that waits before some says so itself.
+    pub(crate) fn problem_of_netting(&self, name: &str, sink: &Sink) -> Option<String> {
+        let named = &sink.nettings.named;
+        let is_due = !named.is_empty() && (sink.is_paused || named.iter().all(|netting| !netting.holds_sink));
+        let gaps = is_due.then(|| sink.nettings.describe(|epoch| self.uplink.public(epoch)))?;
+        Some(format!(
+            "{}has only the net change of some epochs: {gaps}. ALTER SINK .. RESUME accepts that",
+            problem_prefix(name)
+        ))
     }
 
     pub(crate) fn sink_statuses(&self, catalog: &Catalog) -> Vec<SinkStatus> {
@@ -127,7 +141,7 @@ impl Gateway {
                 sent_epoch: self.uplink.public(sent),
                 backlog_bytes,
                 lag_ms,
-                problem,
+                problem: problem.or_else(|| self.problem_of_netting(name, sink)),
             }
         };
         catalog.sinks.by_name.iter().map(status).collect()

@@ -139,6 +139,8 @@ impl Gateway {
         let version = self.delivery.catalogs().held();
         let stopped = Stopped::of(&cluster, &version.catalog);
         cluster.problems.extend(stopped.problems(&version.catalog));
+        let sinks = version.catalog.sinks.by_name.iter();
+        cluster.problems.extend(sinks.filter_map(|(name, sink)| self.problem_of_netting(name, sink)));
         let diverted = |diversion| crate::late::problem(diversion, &version.catalog, self.uplink.now());
         cluster.problems.extend(cluster.diversions.iter().filter_map(diverted));
         let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));

@@ -16,6 +16,7 @@ use freshet_coordinator::Ledger;
 use freshet_format3 as old;
 use freshet_plan::Catalog;
 use freshet_protocol::index::Index;
+use freshet_protocol::stop::{Onset, StoppedSince};
 use freshet_protocol::work::Page;
 use freshet_store::Identity;
 
@@ -33,6 +34,8 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("KafkaSource", |source| source.add("position", NONE))?;
     tree.edit("KafkaSource", |source| source.add("key_format", NONE))?;
+    tree.edit("Sink", |sink| sink.add("nettings", freshet_plan::Nettings::default()))?;
+    tree.edit("Sinks", |sinks| sinks.add("adopted", freshet_protocol::CatalogVersion(0)))?;
     tree.into_type()
 }
 
@@ -45,6 +48,14 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     let mut tree = Tree::of(old);
     tree.edit("Work", |work| work.add("may_rest", true))?;
     tree.edit("Sealed", |sealed| sealed.add("may_rest", true))?;
+    tree.replace("StoppedSince", |old: old::epochs::StoppedSince| {
+        let mut since = StoppedSince::default();
+        for (view, catalog) in &old.0 {
+            let onset = Onset { catalog: Tree::of(catalog).into_type()?, epoch: Default::default() };
+            since.defer(Tree::of(view).into_type()?, onset);
+        }
+        Ok(since)
+    })?;
     tree.into_type()
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_coordinator::{Census, Imported, Ledger};
+use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::{Extent, Kind};
 use freshet_store::{Block, Store};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -62,6 +63,9 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
     let mut ledger: Ledger = ledger.into_type()?;
     let censuses: BTreeMap<_, _> = censuses.into_iter().map(|(extent, census)| (places[&extent], census)).collect();
     ledger.pages.iter_mut().for_each(|page| page.census = censuses[&page.extent]);
+    for rules in ledger.team_rules.iter_mut().filter(|rules| newest.sinks.are_kept_by_first_team(&rules.name)) {
+        rules.owed_to_sinks = OwedToSinks::SavedEpochs;
+    }
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }
 

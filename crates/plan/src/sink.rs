@@ -7,21 +7,26 @@ use freshet_protocol::backlog::{BacklogId, ForkedBacklog};
 use freshet_protocol::{CatalogVersion, Name, TeamId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, PostgresDatabase, SchemaRegistry, Type};
+use crate::{Column, Nettings, PostgresDatabase, SchemaRegistry, Type};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sinks {
     pub by_name: BTreeMap<String, Sink>,
     /// The id of the cluster that may run them. A restored cluster has another.
     pub cluster: u64,
+    /// The version in which it took them on. A request that was staged before that is another cluster's.
+    pub adopted: CatalogVersion,
 }
 
 impl crate::Catalog {
     /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
-    ///
-    /// It does nothing while a request is staged, since that may yet create a sink which belongs to the other cluster.
     pub fn adopt_sinks(&mut self, cluster: u64) -> bool {
-        self.pending.is_empty() && self.sinks.adopt(cluster)
+        if std::mem::replace(&mut self.sinks.cluster, cluster) == cluster {
+            return false;
+        }
+        self.sinks.adopted = self.version;
+        self.sinks.by_name.values_mut().for_each(|sink| sink.run = Err(SinkHalt::Restored));
+        !self.sinks.by_name.is_empty()
     }
 }
 
@@ -34,18 +39,35 @@ impl Sinks {
         columns.map(|(name, ty)| Column { name: name.to_owned(), ty }).collect()
     }
 
-    fn adopt(&mut self, cluster: u64) -> bool {
-        let were_foreign = std::mem::replace(&mut self.cluster, cluster) != cluster;
-        for sink in self.by_name.values_mut().filter(|_| were_foreign) {
-            sink.run = Err(SinkHalt::Restored);
+    /// Halts the runs that a request has just begun, if it was staged in the cluster that this one was restored from.
+    pub fn halt_foreign_runs(&mut self, before: &Sinks, request: CatalogVersion) {
+        for sink in self.by_name.values_mut().filter(|_| request < self.adopted) {
+            if sink.run.is_ok_and(|run| before.of_run(run).is_none()) {
+                sink.run = Err(SinkHalt::Restored);
+            }
         }
-        were_foreign && !self.by_name.is_empty()
+    }
+
+    pub fn of_run(&self, run: SinkRun) -> Option<&Sink> {
+        self.by_name.values().find(|sink| sink.run == Ok(run))
+    }
+
+    /// The sinks that begin without a snapshot in this version. Each must find its views running, since whatever rows
+    /// they have when they are first computed count as old.
+    pub fn beginning_without_snapshot(&self, version: CatalogVersion) -> impl Iterator<Item = &Sink> {
+        let begins = move |run: SinkRun| (run.version, run.start) == (version, SinkStart::Now);
+        self.by_name.values().filter(move |sink| sink.run.is_ok_and(begins))
     }
 
     /// Each view that a sink follows now, with the sink's run. Its backlog must stay with the workers that compute it.
     pub fn followed(&self) -> impl Iterator<Item = (&SinkRun, &SinkView)> {
         let running = self.by_name.values().filter_map(|sink| Some((sink.run.as_ref().ok()?, &sink.views)));
         running.flat_map(|(run, views)| views.iter().map(move |view| (run, view)))
+    }
+
+    /// Whether this is the first team of a running sink's pool.
+    pub fn are_kept_by_first_team(&self, team: &TeamId) -> bool {
+        self.by_name.values().any(|sink| sink.run.is_ok() && TeamId::first(&sink.pool) == *team)
     }
 
     /// The forks that keep backlogs, once for each.
@@ -83,6 +105,7 @@ pub struct Sink {
     pub is_paused: bool,
     /// A halted sink has no backlogs.
     pub run: Result<SinkRun, SinkHalt>,
+    pub nettings: Nettings,
 }
 
 /// One of the materialized views that a sink sends.

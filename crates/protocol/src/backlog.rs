@@ -25,12 +25,12 @@ pub struct ForkedBacklog {
     pub is_stopped: bool,
 }
 
-/// What a fork owes to sinks.
+/// What a team owes to sinks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum OwedToSinks {
     #[default]
     Nothing,
-    /// It must keep its checkpoint, even past its `max_lag`.
+    /// It must keep its checkpoint, even past its `max_lag`, and save every epoch that a screen may have shown.
     SavedEpochs,
     /// It must also compute each view up to the epoch that takes the view away, however long ago that was sealed.
     AllEpochs,
@@ -94,12 +94,37 @@ impl Survey {
     }
 }
 
-/// The epochs `start .. end`, at which the view had no answer: it was in error, stopped or not yet backfilled. Their
-/// changes count only when they are netted with those of `end`.
+/// The epochs `start .. end`, at which the view had no answer. Their changes count only when they are netted with those of `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gap {
     pub start: Epoch,
     pub end: Option<Epoch>,
+    pub cause: GapCause,
+}
+
+/// Why a view had no answer. Backlogs store the position of a variant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GapCause {
+    /// It did not have all its rows yet, so it has had no events.
+    Incomplete,
+    /// It was stopped. In one team's backlog, it may also have been in another team.
+    Stop,
+    /// The backlog has each epoch's changes of the rows that did not fail.
+    Error,
+    /// Some epochs were computed and can't be read, as when a view in error is stopped.
+    Mixed,
+}
+
+impl GapCause {
+    /// The cause of a gap that has had both.
+    #[must_use]
+    pub fn and(self, other: GapCause) -> GapCause {
+        match (self, other) {
+            (GapCause::Incomplete, cause) | (cause, GapCause::Incomplete) => cause,
+            _ if self == other => self,
+            _ => GapCause::Mixed,
+        }
+    }
 }
 
 impl Gap {

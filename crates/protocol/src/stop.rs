@@ -16,30 +16,76 @@ pub const TABLE_STOPPED: &str = "table_stopped";
 /// The code with which something that was dropped is stopped in older epochs.
 pub const DROPPED: &str = "view_dropped";
 
-/// The stopped views that a replay still computes under older catalogs, each with the first version that leaves it out.
-///
-/// Those epochs have finished once. A view that was made after them may share the stopped view's state, which must
-/// therefore be kept up until the catalog has that newer view.
+/// The stops that do not hold for all of a replay. A table is listed under its number, which no view has.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StoppedSince(BTreeMap<ViewId, CatalogVersion>);
+pub struct StoppedSince(BTreeMap<ViewId, Onset>);
+
+/// Where a stop begins to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Onset {
+    /// The epochs of older catalogs have finished once. A view that was made after them may share the stopped view's state,
+    /// which must therefore be kept up until the catalog has that newer view. It means nothing for a table.
+    pub catalog: CatalogVersion,
+    /// Screens may have shown the epochs before this one, so a table still has them, and so does a view that a sink needs.
+    /// It is an epoch of `catalog`, or zero in a team without sinks.
+    pub epoch: Epoch,
+}
 
 impl StoppedSince {
-    /// Whether the stop of a view holds in the epochs with this catalog.
+    /// Whether the stop of a view holds in the epochs with this catalog, unless it [spares](Self::spares) them.
     pub fn holds(&self, view: ViewId, catalog: CatalogVersion) -> bool {
-        self.0.get(&view).is_none_or(|since| *since <= catalog)
+        self.0.get(&view).is_none_or(|onset| onset.catalog <= catalog)
+    }
+
+    /// Whether this epoch is still computed for sinks, although the view or table is stopped.
+    pub fn spares(&self, stopped: ViewId, epoch: Epoch) -> bool {
+        self.0.get(&stopped).is_some_and(|onset| epoch < onset.epoch)
+    }
+
+    /// The epochs with which the dataflow changes because a stop no longer spares them.
+    pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
+        self.0.values().map(|onset| onset.epoch)
     }
 
     /// Notes that `views` are stopped for an epoch with the catalog `stuck`. One that was stopped `before` has then been in
     /// the way of an older epoch too, and is left out of all.
     pub fn add(&mut self, views: &[Failure], before: &[Failure], stuck: CatalogVersion) {
-        self.0.extend(views.iter().map(|stop| (stop.view, stuck)));
+        self.0.extend(views.iter().map(|stop| (stop.view, Onset { catalog: stuck, epoch: Epoch(0) })));
         let again = before.iter().filter(|earlier| views.iter().any(|stop| stop.view == earlier.view));
-        again.for_each(|stop| _ = self.0.remove(&stop.view));
+        again.for_each(|stop| self.hold_throughout(stop.view));
     }
 
-    /// No replay goes back before an epoch with this catalog any more.
-    pub fn forget(&mut self, checkpoint: CatalogVersion) {
-        self.0.retain(|_, since| *since > checkpoint);
+    pub fn defer(&mut self, stopped: ViewId, onset: Onset) {
+        self.0.insert(stopped, onset);
+    }
+
+    pub fn hold_throughout(&mut self, stopped: ViewId) {
+        self.0.remove(&stopped);
+    }
+
+    pub fn bring_forward(&mut self, stopped: ViewId, latest: Onset) {
+        if let Some(onset) = self.0.get_mut(&stopped) {
+            *onset = Onset { catalog: onset.catalog.min(latest.catalog), epoch: onset.epoch.min(latest.epoch) };
+        }
+    }
+
+    /// For a restore.
+    pub fn renumber(&mut self, renumber: impl Fn(Epoch) -> Epoch) {
+        self.0
+            .values_mut()
+            .filter(|onset| onset.epoch > Epoch(0))
+            .for_each(|onset| onset.epoch = renumber(onset.epoch));
+    }
+
+    /// Only the stops of these tables.
+    pub fn of_tables(&self, tables: &[StoppedTable]) -> StoppedSince {
+        let ids = tables.iter().map(|stop| ViewId(stop.table.0));
+        StoppedSince(ids.filter_map(|id| Some((id, *self.0.get(&id)?))).collect())
+    }
+
+    /// No replay goes back before the checkpoint with this catalog and this epoch any more.
+    pub fn forget(&mut self, catalog: CatalogVersion, epoch: Epoch) {
+        self.0.retain(|_, onset| onset.catalog > catalog || onset.epoch > epoch.next());
     }
 }
 

@@ -35,7 +35,9 @@ use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 pub use explain::{Describe, explain, explain_with};
 pub use pools::{Unplannable, update_teams};
 pub use resume::{Resumable, lacks_kept, source_behind_reader};
-pub use teams::{Organizer, Regrouping, TEAMS_FROM_WORKERS, adopt_forks, move_views, unadopted_forks, views_served_by};
+pub use teams::{
+    Organizer, Regrouping, TEAMS_FROM_WORKERS, adopt_forks, has_caught_up, move_views, unadopted_forks, views_served_by,
+};
 pub use update::{can_merge_stores, update, update_resuming};
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.

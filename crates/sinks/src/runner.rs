@@ -1,6 +1,9 @@
 //! Sends one run: waits for its lease, and then moves its backlogs to the destination, through any failure of either.
 
+mod gaps;
+
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,7 +11,8 @@ use freshet_delivery::sink_backlog::{BacklogError, Backlogs, Outstanding, Span};
 use freshet_gateway::Planner;
 use freshet_gateway::sinks::problem_prefix;
 use freshet_plan::{Catalog, Sink, SinkDestination, SinkHalt};
-use freshet_protocol::Epoch;
+use freshet_protocol::backlog::ForkedBacklog;
+use freshet_protocol::{Epoch, TeamId};
 use freshet_sources::Context;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,8 +30,8 @@ const SURVEY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A sink gets this fraction of its `max_backlog` to come back under that. So neither a long shutdown of the cluster nor a
 /// wrong clock discards changes that the destination would take at once.
 const GRACE_DIVISOR: u32 = 100;
-/// A fork that is no further behind than this is not named as the cause of a wait.
-const FORK_LAG_MS_QUIET: u64 = 5000;
+/// A team that is no further behind than this is not named as the cause of a wait, and adds nothing to the sink's lag.
+const TEAM_LAG_QUIET: Duration = Duration::from_secs(5);
 /// The wait after a failure doubles between these.
 const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(5);
@@ -82,52 +86,64 @@ impl Runner<'_> {
         self.target.context.report(reason.map(problem).into_iter().collect());
     }
 
-    fn cause_of_gap(&self) -> String {
-        let (held, own) = (self.target.context.gateway.delivery.catalogs().held(), self.target.run);
-        let views = held.catalog.sinks.followed().filter(|(run, _)| **run == own);
-        let status = self.target.context.gateway.uplink.cluster().status().cloned().unwrap_or_default();
-        let is_behind = |fork| status.teams.iter().any(|team| team.name == fork && team.lag_ms > FORK_LAG_MS_QUIET);
-        let mut forks = views.flat_map(|(_, view)| &view.forks).filter(|(_, copy)| !copy.has_view && !copy.is_stopped);
-        match forks.find(|(fork, _)| is_behind((*fork).clone())) {
-            Some((fork, _)) => format!(
-                "the fork {fork} is still computing the last epochs of a view that has been replaced. \
-                 To send only their net change, lower the pool's max_lag"
-            ),
-            None => "a view that it sends is in error, stopped, forked off or being backfilled".to_owned(),
+    /// The forks that have copies of its backlogs.
+    fn forks(&self) -> Vec<(TeamId, ForkedBacklog)> {
+        let held = self.target.context.gateway.delivery.catalogs().held();
+        let views = held.catalog.sinks.of_run(self.target.run).into_iter().flat_map(|sink| &sink.views);
+        views.flat_map(|view| view.forks.clone()).collect()
+    }
+
+    /// `None` unless it is over [`TEAM_LAG_QUIET`].
+    fn lag_of(&self, team: &TeamId) -> Option<Duration> {
+        let cluster = self.target.context.gateway.uplink.cluster();
+        let lag = Duration::from_millis(cluster.status()?.teams.iter().find(|it| it.name == *team)?.lag_ms);
+        (lag > TEAM_LAG_QUIET).then_some(lag)
+    }
+
+    /// Measures the backlog whatever the destination and the workers do, and halts the sink if the backlog is too old or lost.
+    async fn watch_backlog(&self) -> Infallible {
+        let (mut within_limit, mut oldest, mut waits_for_forks) = (Instant::now(), self.target.known().oldest, false);
+        let (mut survey, mut asked) = (pin!(self.survey()), Instant::now());
+        loop {
+            let next_round = Instant::now() + SURVEY_INTERVAL;
+            if let Ok(surveyed) = timeout(SURVEY_INTERVAL, &mut survey).await {
+                match surveyed {
+                    Ok(Outstanding { survey, .. }) => {
+                        self.target.progress.lock().unwrap().backlog_bytes = survey.bytes;
+                        oldest = survey.oldest.map(|(_, time)| time);
+                        waits_for_forks = survey.gaps.iter().any(|gap| gap.end.is_none());
+                    }
+                    Err(BacklogError::Lost) => self.halt(SinkHalt::BacklogLost).await,
+                    Err(BacklogError::Sent | BacklogError::ForkClosed) => {}
+                }
+                survey.set(self.survey());
+                asked = next_round;
+            } else if asked.elapsed() > SURVEY_WAIT_MAX {
+                self.report(Some(format!("the workers of the pool {} do not answer", self.target.sink.pool)));
+            }
+            // Each epoch that a team has yet to compute may have changes, and the log is kept for those.
+            let forks = self.forks().into_iter().filter(|_| waits_for_forks).map(|(fork, _)| fork);
+            let lags = forks.chain([TeamId::first(&self.target.sink.pool)]).filter_map(|team| self.lag_of(&team));
+            let (now, max_backlog) = (self.target.context.gateway.uplink.now(), self.target.sink.settings.max_backlog);
+            let oldest = lags.map(|lag| now - lag).chain(oldest).min();
+            self.target.progress.lock().unwrap().oldest = oldest;
+            if oldest.is_none_or(|time| now.since(time) <= max_backlog) {
+                within_limit = Instant::now();
+            } else if within_limit.elapsed() > max_backlog / GRACE_DIVISOR {
+                self.halt(SinkHalt::MaxBacklog).await;
+            }
+            tokio::time::sleep_until(next_round).await;
         }
     }
 
-    /// Measures the backlog whatever the destination does, and halts the sink if the backlog is too old or lost.
-    async fn watch_backlog(&self) -> Infallible {
-        let (gateway, run) = (&self.target.context.gateway, self.target.run);
-        let (max_backlog, mut within_limit) = (self.target.sink.settings.max_backlog, Instant::now());
-        loop {
-            let Ok(surveyed) = timeout(SURVEY_WAIT_MAX, self.survey()).await else {
-                self.report(Some(format!("the workers of the pool {} do not answer", self.target.sink.pool)));
-                continue;
-            };
-            let halt = match surveyed {
-                Ok(Outstanding { survey, .. }) => {
-                    let mut progress = self.target.progress.lock().unwrap();
-                    (progress.backlog_bytes, progress.oldest) = (survey.bytes, survey.oldest.map(|(_, time)| time));
-                    let age = progress.oldest.map(|time| gateway.uplink.now().since(time));
-                    if age <= Some(max_backlog) {
-                        within_limit = Instant::now();
-                    }
-                    (within_limit.elapsed() > max_backlog / GRACE_DIVISOR).then_some(SinkHalt::MaxBacklog)
-                }
-                Err(BacklogError::Lost) => Some(SinkHalt::BacklogLost),
-                Err(BacklogError::Sent | BacklogError::ForkClosed) => None,
-            };
-            if let Some(halt) = halt {
-                let change = move |catalog: &mut Catalog| {
-                    let sink = catalog.sinks.by_name.values_mut().find(|sink| sink.run == Ok(run));
-                    Ok(sink.map(|sink| sink.run = Err(halt)).is_some())
-                };
-                _ = gateway.change_catalog(Planner::Own, change).await;
-            }
-            sleep(SURVEY_INTERVAL).await;
-        }
+    /// If it fails, the next survey has it tried again.
+    async fn halt(&self, halt: SinkHalt) {
+        let run = self.target.run;
+        let change = move |catalog: &mut Catalog| {
+            let sink = catalog.sinks.by_name.values_mut().find(|sink| sink.run == Ok(run));
+            Ok(sink.map(|sink| sink.run = Err(halt)).is_some())
+        };
+        _ = self.target.context.gateway.change_catalog(Planner::Own, change).await;
     }
 
     /// Lets each fork close once the log says that its changes have been sent.
@@ -136,7 +152,7 @@ impl Runner<'_> {
         loop {
             sleep(SURVEY_INTERVAL).await;
             let held = gateway.delivery.catalogs().held();
-            let sink = held.catalog.sinks.by_name.values().find(|sink| sink.run == Ok(self.target.run));
+            let sink = held.catalog.sinks.of_run(self.target.run);
             let Some(backlogs) = sink.map(|sink| Backlogs::new(&gateway.uplink, sink)) else { continue };
             let spent = backlogs.spent_forks(self.lease.logged()).await;
             if !spent.is_empty() {
@@ -168,17 +184,18 @@ impl Runner<'_> {
     }
 
     async fn send(&self, mut destination: impl Destination) -> Result<Infallible> {
+        let mut judged = Epoch(0);
         loop {
             let (began, checkpoint) = (Instant::now(), self.backlogs.checkpoint().await);
-            let outstanding = self.survey().await?;
+            let mut outstanding = self.survey().await?;
+            let hold = self.name_gaps(&mut outstanding, &mut judged).await?;
             let span = next_span(&outstanding);
             if let Some(span) = span {
                 self.send_span(&mut destination, &outstanding, span).await?;
                 destination.commit(Position::end_of(span.upto)).await?;
                 self.target.advance(Position::end_of(span.upto), 0);
             }
-            let is_in_gap = outstanding.survey.gaps.iter().any(|gap| gap.end.is_none());
-            self.report(is_in_gap.then(|| self.cause_of_gap()));
+            self.report(hold.or_else(|| self.cause_of_wait(&outstanding)));
             if span.map(|span| span.upto) == outstanding.ready {
                 tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))
                     .await;

@@ -119,6 +119,7 @@ impl Member {
                 assignment.catalog.version,
                 assignment.built,
                 assignment.is_frugal,
+                assignment.stopped_since.epochs().collect(),
             ),
             catalog: before.and_then(|before| before.catalog.clone()).filter(|last| last.name == assignment.catalog),
 

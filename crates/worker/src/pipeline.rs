@@ -6,7 +6,7 @@
 //! - Between two steps the members vote. If any wants a checkpoint, all pause until that is in the log.
 //! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use freshet_exchange::{Arrivals, Exchange};
@@ -97,11 +97,19 @@ pub struct Pipeline {
     late_rows: VecDeque<(Epoch, u64)>,
     /// No epoch runs beside another.
     is_frugal: bool,
+    /// The epochs from which stops hold, and which therefore change the dataflow.
+    onsets: BTreeSet<Epoch>,
     later_barriers: LaterBarriers,
 }
 
 impl Pipeline {
-    pub fn new(checkpoint: Epoch, catalog: CatalogVersion, built: CatalogVersion, is_frugal: bool) -> Pipeline {
+    pub fn new(
+        checkpoint: Epoch,
+        catalog: CatalogVersion,
+        built: CatalogVersion,
+        is_frugal: bool,
+        onsets: BTreeSet<Epoch>,
+    ) -> Pipeline {
         // Whether the checkpoint's epoch ended a build is unknown, but the first epoch runs alone anyway.
         Pipeline {
             done: checkpoint,
@@ -109,6 +117,7 @@ impl Pipeline {
             dataflow: (catalog, built, false),
             late_rows: VecDeque::new(),
             is_frugal,
+            onsets,
             later_barriers: LaterBarriers::default(),
         }
     }
@@ -154,7 +163,10 @@ impl Pipeline {
         let (work, later_parts) = (&part.work, VecDeque::from_iter(parts));
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built, work.is_restoring()));
         let new_catalog = before.0 != self.dataflow.0;
-        let alone = before != self.dataflow || self.is_frugal || work.builds_on_finished_epochs();
+        let alone = before != self.dataflow
+            || self.is_frugal
+            || work.builds_on_finished_epochs()
+            || self.onsets.contains(&next);
         self.open.push_back(Open {
             part,
             is_divided: !later_parts.is_empty(),

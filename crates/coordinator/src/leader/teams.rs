@@ -2,7 +2,7 @@
 //!
 //! A pool's first team is opened when its first worker calls, and closed once it has neither workers nor views. Other teams
 //! come and go with the catalog. One that falls too far behind begins again with its views stopped, so that the log need
-//! not be kept for it.
+//! not be kept for it. But one that has sinks' backlogs keeps its checkpoint, and so the log, until `max_backlog` halts them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -97,6 +97,7 @@ impl Leader {
             let ledger = self.ledger.replica(&crew.id);
             crew.observe(now, &ledger);
             crew.dispatch(&ledger);
+            crew.note_shown(now, &ledger);
         }
         let mut builders = std::mem::take(&mut self.sealer.builders);
         for first in self.crews.values().filter(|crew| crew.id.twin == Twin::A) {
@@ -264,7 +265,9 @@ impl Leader {
             return None;
         }
         let is_alone = self.crews_with_forks(name.team.pool()).count() == 1;
-        if is_alone && !self.ledger.has_views(&name.team) && crew.steering.roster.is_deserted(now, CLOSE_AFTER) {
+        let has_backlogs = ledger.owed_to_sinks() != OwedToSinks::Nothing;
+        let is_deserted = crew.steering.roster.is_deserted(now, CLOSE_AFTER);
+        if is_alone && !self.ledger.has_views(&name.team) && !has_backlogs && is_deserted {
             return Some(ReplicaRecord::Closed);
         }
         // A team without views loses nothing by beginning again, from a checkpoint that has what it could not apply.
@@ -272,7 +275,6 @@ impl Leader {
             let runs_in_default = !self.ledger.default_replica().members.has_stopped_table(stop.table);
             stop.is_stopped() && runs_in_default && self.ledger.tables.contains_key(&stop.table)
         };
-        let has_backlogs = ledger.owed_to_sinks() != OwedToSinks::Nothing;
         if !self.ledger.has_views(&name.team)
             && !has_backlogs
             && fork > ledger.members.start.max(ledger.state.forked)
@@ -288,15 +290,18 @@ impl Leader {
         };
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
-        let is_lost = || is_behind_by(&self.ledger, crew.furthest, settings.max_lag);
+        // A team that has kept its checkpoint may still be catching up when a view is resumed, which is not that view's lag.
+        let excused = if has_backlogs && !is_deserted { crew.furthest.max(crew.unawaited) } else { crew.furthest };
+        let is_lost = || is_behind_by(&self.ledger, excused, settings.max_lag);
         if settings.backpressure || !is_known || fork <= crew.furthest || !is_lost() {
             return None;
         }
         let views = self.ledger.rules_of(&name.team).into_iter().flat_map(|rules| rules.views.iter());
         // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
         let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
-        // A fork with backlogs keeps its checkpoint, so once its views are stopped it can only catch up.
-        if has_backlogs && views.iter().all(|view| ledger.members.has_stopped(*view)) {
+        // A team with backlogs keeps its checkpoint, so once its views are stopped it can only catch up, or lose its members.
+        let has_lost_members = is_deserted && !ledger.members.workers.is_empty();
+        if has_backlogs && !has_lost_members && views.iter().all(|view| ledger.members.has_stopped(*view)) {
             return None;
         }
         tracing::warn!(team = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
@@ -306,17 +311,22 @@ impl Leader {
             name.team.pool(),
             settings.max_lag
         );
-        Some(ReplicaRecord::Opened(
-            views.into_iter().map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect(),
-        ))
+        let stopped = views.into_iter().map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect();
+        Some(match has_backlogs {
+            true => ReplicaRecord::Reopened(stopped, crew.steering.shown.first_unshown()),
+            false => ReplicaRecord::Opened(stopped),
+        })
     }
 
     /// Carries out a team's record that has become durable.
     pub(super) fn crew_committed(&mut self, now: Instant, name: &Replica, record: &ReplicaRecord) {
         let before = match record {
-            ReplicaRecord::Opened(_) | ReplicaRecord::Twinned => {
+            ReplicaRecord::Opened(_) | ReplicaRecord::Reopened(..) | ReplicaRecord::Twinned => {
                 tracing::info!(team = %name, "opened a team");
-                let crew = Crew::new(&self.config, now, self.term, &self.ledger.replica(name));
+                let mut crew = Crew::new(&self.config, now, self.term, &self.ledger.replica(name));
+                if matches!(record, ReplicaRecord::Reopened(..)) {
+                    crew.steering.shown.upto = self.crews[name].steering.shown.upto;
+                }
                 self.crews.insert(name.clone(), crew)
             }
             ReplicaRecord::Closed => {
@@ -334,8 +344,10 @@ impl Leader {
         if let Some(before) = before {
             self.hang_ups.extend(before.steering.roster.iter().filter_map(|known| known.peer.clone()));
         }
-        if matches!(record, ReplicaRecord::Forked(..)) {
+        if let ReplicaRecord::Forked(generation, _) = record {
             self.staff_new_teams(now);
+            let (shown, fork) = (self.crews[name].steering.shown.upto, Replica::of(&name.team.fork(*generation)));
+            self.crews.get_mut(&fork).expect("it has just been opened").steering.shown.upto = shown;
         }
         if matches!(record, ReplicaRecord::Members(_)) {
             // First, so that a client who is told of a stop by the new members finds it in the status too.

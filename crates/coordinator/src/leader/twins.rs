@@ -92,7 +92,9 @@ impl Leader {
         });
         let is_alone = self.members_of(crew).count() == 1;
         let yardstick = twin.filter(|_| is_alone).and_then(|twin| self.members_of(twin).find_map(Known::yardstick));
+        let shown = twin.map(|twin| twin.furthest).unwrap_or_default();
         let crew = self.crews.get_mut(name).expect("it was just read");
+        crew.steering.shown.upto = crew.steering.shown.upto.max(shown);
         crew.steering.roster.yardstick = yardstick;
         crew.steering.twin = other;
         crew.straggling_since = straggles.then(|| crew.straggling_since.unwrap_or(now));
@@ -114,8 +116,14 @@ impl Leader {
             let departs = |crew: &Crew| {
                 proposes(&crew.id, &|record| match record {
                     ReplicaRecord::Members(members) => !self.ledger.replica(&crew.id).has_same_stops(members),
-                    ReplicaRecord::Opened(_) | ReplicaRecord::Closed => true,
-                    _ => false,
+                    ReplicaRecord::Opened(_) | ReplicaRecord::Reopened(..) | ReplicaRecord::Closed => true,
+                    ReplicaRecord::Checkpoint(_)
+                    | ReplicaRecord::Rebalanced(_)
+                    | ReplicaRecord::Reached(_)
+                    | ReplicaRecord::Rewound
+                    | ReplicaRecord::Lent
+                    | ReplicaRecord::Twinned
+                    | ReplicaRecord::Forked(..) => false,
                 })
             };
             let agrees = self.ledger.replica(&first.id).has_same_stops(self.ledger.replica(&second.id).members);

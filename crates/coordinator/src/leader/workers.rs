@@ -45,6 +45,8 @@ pub struct Crew {
     pub settling: bool,
     /// The newest epoch that it has been seen to finish. A recovery replays epochs, and does not take this back.
     pub furthest: Epoch,
+    /// The newest epoch that was sealed while the team had no view to compute, not even a replaced one, and no build.
+    pub unawaited: Epoch,
     pub late_rows: u64,
     /// How long its last checkpoint took, from the order to the entry.
     pub checkpoint_ms: u32,
@@ -80,6 +82,7 @@ impl Crew {
             changing_members: false,
             settling: false,
             furthest: ledger.checkpoint.epoch,
+            unawaited: Epoch(0),
             late_rows: ledger.checkpoint.late_rows,
             checkpoint_ms: 0,
             opened: now,
@@ -163,7 +166,7 @@ impl Crew {
             }
             ReplicaRecord::Rebalanced(_) => self.settling = false,
             ReplicaRecord::Reached(_) | ReplicaRecord::Rewound | ReplicaRecord::Lent | ReplicaRecord::Forked(..) => {}
-            ReplicaRecord::Opened(_) | ReplicaRecord::Twinned | ReplicaRecord::Closed => {
+            ReplicaRecord::Opened(_) | ReplicaRecord::Reopened(..) | ReplicaRecord::Twinned | ReplicaRecord::Closed => {
                 unreachable!("the leader makes and drops pools itself")
             }
         }
@@ -232,6 +235,12 @@ impl Crew {
         steering.dispatched = upto;
     }
 
+    /// Brings [`Steering::shown`] up to date.
+    pub fn note_shown(&mut self, now: Instant, ledger: &ReplicaLedger) {
+        let Steering { shown, roster, dispatched, .. } = &mut self.steering;
+        shown.observe(now, roster, ledger, self.admission.computed(), *dispatched);
+    }
+
     /// Sums up the members' reports.
     pub fn observe(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let (members, roster) = (ledger.members, &self.steering.roster);
@@ -245,6 +254,10 @@ impl Crew {
         let computed = computed.clamp(ledger.checkpoint.epoch, ledger.sealed().epoch);
         self.closing_since = self.closing_since.or(ledger.is_closing().then_some(now));
         self.furthest = self.furthest.max(computed);
+        let has_stopped = |(_, view): &(Epoch, _)| members.has_stopped(*view);
+        if !ledger.is_awaited() && ledger.state.dropped.iter().all(has_stopped) {
+            self.unawaited = ledger.sealed().epoch;
+        }
         self.late_rows = self.late_rows.max(late_rows);
 
         let (mut busiest, mut mean_just_now, mut short_of_memory) = (0.0f32, 0.0, None);

@@ -374,6 +374,7 @@ impl Ledger {
             replica.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
             let Members { workers, owners, topology, .. } = Members::default();
             replica.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&replica.members) });
+            Arc::make_mut(&mut replica.members).stopped_since.renumber(renumber);
         }
         (self.next_entry, self.last_nonce, self.yielded) = (RESTORED_NEXT_ENTRY, None, None);
         (self.is_yielding, self.slow_store) = (false, None);

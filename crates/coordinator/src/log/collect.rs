@@ -4,6 +4,9 @@
 //! old to be named later, no later ledger refers to either. A backup of an earlier ledger may, so what its
 //! [lease](super::lease) claims is spared.
 //!
+//! A replica without members writes nothing, and may stay so for days while it keeps a sink's backlog. So its checkpoint
+//! holds up the collection of nobody's state, if the log shows after the listing that it has had no members meanwhile.
+//!
 //! A table may retain more segments than a coordinator can hold the names of. So a listing is only counted, by the
 //! *window* of epochs in which each segment was born, and a bounded number of names is compared with the history's
 //! pages. A window whose segments were all needed is *settled*: its names are passed over until their count changes,
@@ -12,13 +15,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::index::Index;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 use freshet_store::StoreError;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::lease::Leases;
-use super::{Ledger, Log, Page, PageRef, Position};
+use super::{Ledger, Log, Page, PageRef, Position, ReplicaLedger};
 
 /// Indexes or pages read at once.
 const READS_MAX: usize = 16;
@@ -56,6 +60,13 @@ struct Live {
     objects: BTreeSet<ObjectKey>,
     /// The earliest [`Index::merging_since`] of its checkpoints.
     merging_since: Option<Epoch>,
+}
+
+/// Whether it only keeps sinks' backlogs, and has had no members since it was opened.
+fn is_vacant(replica: &ReplicaLedger) -> bool {
+    replica.members.workers.is_empty()
+        && replica.owed_to_sinks() != OwedToSinks::Nothing
+        && !replica.id.team.is_default()
 }
 
 fn window_of(born: Epoch) -> u64 {
@@ -102,8 +113,10 @@ impl Collector {
 
     async fn find_garbage(&mut self, kind: Kind, ledger: &Ledger, live: &Live) -> Result<(), StoreError> {
         let orphaned_before = ledger.orphaned_before(self.orphan_epochs);
+        let writers = ledger.replicas().filter(|replica| !is_vacant(replica));
+        let saved = writers.map(|replica| replica.checkpoint.epoch).min().expect("the default team is one");
         let can_still_be_named = |born: Epoch| match kind {
-            Kind::State => born > ledger.oldest_checkpoint() || live.merging_since.is_some_and(|since| born >= since),
+            Kind::State => born > saved || live.merging_since.is_some_and(|since| born >= since),
             _ => born >= orphaned_before,
         };
         let (mut halves, mut counts) = ([BTreeSet::new(), BTreeSet::new()], BTreeMap::<u64, u64>::new());
@@ -126,6 +139,9 @@ impl Collector {
         };
         self.log.store.scan_objects(kind, sort).await;
         let mut candidates: BTreeSet<_> = halves.into_iter().flatten().collect();
+        if kind == Kind::State && self.has_staffed_vacancy(ledger).await? {
+            return Ok(());
+        }
         if kind == Kind::Segment {
             self.cursor = cuts[1].or(cuts[0]);
             let first_key = |born| ObjectKey { kind, born, nonce: 0 };
@@ -147,6 +163,20 @@ impl Collector {
         }
         self.garbage.extend(candidates);
         Ok(())
+    }
+
+    /// Whether a replica that is [vacant](is_vacant) in this ledger may have written since, or one that began from its checkpoint.
+    async fn has_staffed_vacancy(&self, ledger: &Ledger) -> Result<bool, StoreError> {
+        if !ledger.replicas().any(|replica| is_vacant(&replica)) {
+            return Ok(false);
+        }
+        let mut newest = ledger.clone();
+        self.log.follow(&mut newest).await?;
+        let is_unchanged = |old: ReplicaLedger| {
+            let now = newest.replicas.0.get(old.id);
+            now.is_some_and(|now| now.opened == old.state.opened && now.members.workers.is_empty())
+        };
+        Ok(!ledger.replicas().filter(is_vacant).all(is_unchanged) || newest.replicas().any(|it| !ledger.is_open(it.id)))
     }
 
     /// Deletes what the last call of [`Collector::collect`] found and no lease claims, unless the store has been replaced.
@@ -197,8 +227,9 @@ impl Collector {
         let store = &self.log.store;
         let kept = ledger.keep.checkpoints().map(|(_, checkpoint)| checkpoint);
         let checkpoints: Vec<_> = ledger.replicas().map(|replica| replica.checkpoint).chain(kept).collect();
+        let writers = ledger.replicas().filter(|replica| !is_vacant(replica));
         let current: BTreeSet<Extent> =
-            ledger.replicas().flat_map(|replica| &replica.checkpoint.parts).map(|(_, index)| *index).collect();
+            writers.flat_map(|replica| &replica.checkpoint.parts).map(|(_, index)| *index).collect();
         let steps = || ledger.steps.values().flat_map(|steps| steps.values());
         let restores = steps().flat_map(|step| step.restores.iter().flatten());
         let restored = restores.flat_map(|restore| &restore.sources.indexes).map(|(index, _)| *index);

@@ -87,7 +87,7 @@ pub enum Record {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplicaRecord {
     /// The team begins, or begins again, from the default team's checkpoint, which has the keyed tables. It has no
-    /// members yet, and these of its views are stopped. A fork with sinks' backlogs keeps its own checkpoint instead.
+    /// members yet, and these of its views are stopped. It must owe nothing to sinks.
     Opened(Vec<Failure>),
     /// It has neither views nor workers, and no longer keeps anything from being collected.
     Closed,
@@ -107,6 +107,9 @@ pub enum ReplicaRecord {
     Twinned,
     /// A fork begins from its checkpoint. This generation, which is in the same entry, does without those views.
     Forked(Generation, freshet_protocol::fork::Fork),
+    /// The team begins again without members, from its own checkpoint, which has sinks' backlogs. These of its views are
+    /// stopped from this epoch on.
+    Reopened(Vec<Failure>, Epoch),
 }
 
 /// Greater is better.
@@ -247,7 +250,7 @@ impl Members {
     /// same inputs. Both start from a checkpoint with this catalog.
     pub fn can_continue(&self, former: &Members, catalog: CatalogVersion) -> bool {
         let mut stopped_since = former.stopped_since.clone();
-        stopped_since.forget(catalog);
+        stopped_since.forget(catalog, self.start);
         (&self.stopped, &self.stopped_since, &self.stopped_tables)
             == (&former.stopped, &stopped_since, &former.stopped_tables)
             && !self.stopped_tables.iter().any(StoppedTable::is_stopped)
@@ -261,6 +264,11 @@ impl Members {
 
     pub fn has_stopped(&self, view: ViewId) -> bool {
         self.stopped.binary_search_by_key(&view, |failure| failure.view).is_ok()
+    }
+
+    /// Whether the members are not given this epoch's own input to the table.
+    pub fn withholds(&self, table: TableId, epoch: Epoch) -> bool {
+        self.has_stopped_table(table) && !self.stopped_since.spares(ViewId(table.0), epoch)
     }
 
     /// Whether the table is stopped, and has not caught up since.

@@ -59,15 +59,6 @@ impl Ledger {
         self.replicas.0.insert(Replica::of(&parent.team.fork(generation)), state);
     }
 
-    /// Has a fork begin again from its own checkpoint, which has its sinks' backlogs, without members and without these views.
-    pub(super) fn reopen_fork(&mut self, id: &Replica, stopped: &[Failure]) {
-        let fork = self.replicas.0.get_mut(id).expect("it is open");
-        let by_view = BTreeMap::from_iter(fork.members.stopped.iter().chain(stopped).map(|it| (it.view, it.clone())));
-        let (stopped, stopped_since) = (by_view.into_values().collect(), Default::default());
-        fork.members = Members { stopped, stopped_since, ..fork.members.vacated() }.into();
-        (fork.opened, fork.partial) = (self.next_entry, None);
-    }
-
     /// Readies the forks that a new catalog adopts. `before` has the rules of the last catalog.
     pub(super) fn adopt_forks(&mut self, before: &[TeamRules], catalog: CatalogRef) {
         let last = self.sealed().catalog.version;

@@ -1,7 +1,8 @@
 //! The batches of a stopped table. They were acknowledged, so the log holds them until the table is resumed or dropped.
 //!
-//! A stop takes effect at a checkpoint. The table's state stays as it was then, and the team's workers are given none of
-//! its later input. After `RESUME` that input is fed to them again, in its order and a little with each epoch. Nobody can
+//! A stop takes effect at a checkpoint, or for sinks' sake [a little later](freshet_protocol::stop::Onset). The table's state stays
+//! as it was then, and the team's workers are given none of its later input.
+//! After `RESUME` that input is fed to them again, in its order and a little with each epoch. Nobody can
 //! read the table meanwhile, so a batch that did not fit into one epoch may be spread over many.
 //!
 //! If the team may not hold producers back, the table goes on taking batches. They are held behind the others. Once all of
@@ -9,10 +10,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::work::{Input, Work};
-use freshet_protocol::{Epoch, Generation, TableId};
+use freshet_protocol::{Epoch, Generation, TableId, ViewId};
 use serde::{Deserialize, Serialize};
+
+use super::Members;
 
 /// An epoch is fed slices of one table until it has this many rows, or this many bytes before compression.
 const FEED_ROWS: u64 = 64 * 1024;
@@ -63,12 +65,25 @@ impl Held {
         self.0.values().flat_map(Backlog::given).filter(move |(at, _)| *at == epoch).map(|(_, input)| *input)
     }
 
-    /// A generation begins with these stops. `replayed` are the epochs after its checkpoint.
-    pub(super) fn follow<'a>(&mut self, stops: &[StoppedTable], replayed: impl Iterator<Item = &'a Work> + Clone) {
-        self.0.retain(|table, _| stops.iter().any(|stop| stop.table == *table && stop.is_stopped()));
-        for stop in stops.iter().filter(|stop| stop.is_stopped()) {
+    /// A generation of these members follows the `former` one. `replayed` are the epochs after its checkpoint.
+    pub(super) fn follow<'a>(
+        &mut self,
+        members: &Members,
+        former: &Members,
+        replayed: impl Iterator<Item = &'a Work> + Clone,
+    ) {
+        self.0.retain(|table, _| members.has_stopped_table(*table));
+        for stop in members.stopped_tables.iter().filter(|stop| stop.is_stopped()) {
+            // A stop that has yet to take effect may have been brought forward. All that it has held is among those epochs.
+            let is_pending = former.stopped_since.spares(ViewId(stop.table.0), members.start.next());
+            let differs =
+                |work: &Work| members.withholds(stop.table, work.epoch) != former.withholds(stop.table, work.epoch);
+            if is_pending && replayed.clone().any(differs) {
+                self.0.remove(&stop.table);
+            }
             let backlog = self.0.entry(stop.table).or_insert_with(|| {
-                let inputs = replayed.clone().flat_map(|work| &work.inputs).filter(|input| input.table == stop.table);
+                let withheld = replayed.clone().filter(|work| members.withholds(stop.table, work.epoch));
+                let inputs = withheld.flat_map(|work| &work.inputs).filter(|input| input.table == stop.table);
                 Backlog { waiting: inputs.copied().collect(), ..Backlog::default() }
             });
             // It has been stopped again while it was catching up, so the replay must not feed it either.

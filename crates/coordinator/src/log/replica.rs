@@ -15,7 +15,7 @@ use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::gateway::{PoolSettings, TeamRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
-use freshet_protocol::stop::{DROPPED, StoppedTable};
+use freshet_protocol::stop::{DROPPED, Onset, StoppedTable};
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, TableId, TeamId, ViewId};
@@ -117,6 +117,11 @@ impl<'a> ReplicaLedger<'a> {
         self.ledger.epochs_after(computed).next().map_or(self.sealed().catalog, |work| work.catalog).version
     }
 
+    /// For a stop that is to hold from this epoch on.
+    pub fn onset(&self, epoch: Epoch) -> Onset {
+        Onset { catalog: self.catalog_after(Epoch(epoch.0 - 1)), epoch }
+    }
+
     /// What to record, if this epoch is the first that the team has finished under its catalog.
     pub fn note_reached(&self, computed: Epoch) -> Option<ReplicaRecord> {
         let version = (computed > self.checkpoint.epoch).then(|| self.ledger.work(computed).catalog.version)?;
@@ -216,11 +221,11 @@ impl<'a> ReplicaLedger<'a> {
         }
         if self.members.stopped_tables.iter().any(StoppedTable::is_stopped) {
             let own = own.to_mut();
-            own.inputs.retain(|input| !self.members.has_stopped_table(input.table));
+            own.inputs.retain(|input| !self.members.withholds(input.table, work.epoch));
             own.inputs.extend(self.state.held.fed_in(work.epoch));
             own.quiet = own.inputs.is_empty() && own.build.is_none();
             if let Some(step) = &mut own.build {
-                step.inputs.retain(|input| !self.members.has_stopped_table(input.table));
+                step.inputs.retain(|input| !self.members.withholds(input.table, work.epoch));
             }
         }
         if work.catalog.version < self.checkpoint.catalog.version {
@@ -401,6 +406,22 @@ impl Ledger {
         self.replicas.0.insert(Replica::of(&rules.name), state);
     }
 
+    /// As [`ReplicaRecord::Reopened`].
+    fn reopen(&mut self, id: &Replica, stopped: &[Failure], from: Epoch) {
+        let (onset, before) = (self.replica(id).onset(from), self.replica(id).members);
+        let mut members = before.vacated();
+        for stop in before.stopped.iter() {
+            members.stopped_since.bring_forward(stop.view, onset);
+        }
+        for stop in stopped.iter().filter(|stop| !before.has_stopped(stop.view)) {
+            members.stopped_since.defer(stop.view, onset);
+        }
+        let by_view = BTreeMap::from_iter(before.stopped.iter().chain(stopped).map(|it| (it.view, it.clone())));
+        members.stopped = by_view.into_values().collect();
+        let replica = self.replicas.0.get_mut(id).expect("it is open");
+        (replica.members, replica.opened, replica.partial) = (members.into(), self.next_entry, None);
+    }
+
     /// From this epoch on, the team's build of that version makes nothing for older views.
     pub(super) fn note_given_up(&mut self, team: &TeamId, epoch: Epoch, build: CatalogVersion) {
         for replica in self.replicas.of_team(team) {
@@ -410,12 +431,14 @@ impl Ledger {
 
     pub(super) fn apply_to_replica(&mut self, name: &Replica, record: &ReplicaRecord) {
         const OPEN: &str = "only an open pool has records";
+        if matches!(record, ReplicaRecord::Opened(_) | ReplicaRecord::Closed)
+            && name.twin == Twin::A
+            && self.is_open(name)
+        {
+            assert_eq!(self.replica(name).owed_to_sinks(), OwedToSinks::Nothing, "{name} would lose sinks' backlogs");
+        }
         match record {
-            ReplicaRecord::Opened(stopped)
-                if self.is_open(name) && self.replica(name).owed_to_sinks() != OwedToSinks::Nothing =>
-            {
-                self.reopen_fork(name, stopped);
-            }
+            ReplicaRecord::Reopened(stopped, from) => self.reopen(name, stopped, *from),
             ReplicaRecord::Opened(stopped) => {
                 let checkpoint = Arc::clone(self.default_replica().checkpoint);
                 let before = self.replicas.0.remove(name).unwrap_or_default();
@@ -424,7 +447,8 @@ impl Ledger {
                 let dropped = before.dropped.iter().map(|&(_, view)| Failure::dropped(view));
                 let stopped = dropped.chain(stopped.iter().cloned()).map(|failure| (failure.view, failure));
                 let stopped = BTreeMap::from_iter(stopped).into_values().collect();
-                let members = Arc::new(Members { stopped, stopped_tables, ..Members::default() });
+                let stopped_since = self.default_replica().members.stopped_since.of_tables(&stopped_tables);
+                let members = Arc::new(Members { stopped, stopped_since, stopped_tables, ..Members::default() });
                 let held = self.default_replica().state.held.fork();
                 let replica = ReplicaState {
                     opened: self.next_entry,
@@ -476,8 +500,8 @@ impl Ledger {
                 self.generation = members.generation;
                 let replayed: Vec<Arc<Work>> = self.epochs_after(members.start).cloned().collect();
                 let replica = self.replicas.0.get_mut(name).expect(OPEN);
-                replica.members.clone_from(members);
-                replica.held.follow(&members.stopped_tables, replayed.iter().map(|work| &**work));
+                let former = std::mem::replace(&mut replica.members, Arc::clone(members));
+                replica.held.follow(members, &former, replayed.iter().map(|work| &**work));
             }
             ReplicaRecord::Reached(version) => {
                 for (_, twin) in self.replicas.0.iter_mut().filter(|(id, _)| id.team == name.team) {
@@ -554,7 +578,10 @@ mod tests {
                 replicates: false,
                 forgetful: Vec::new(),
             });
-            ledger.apply_to_replica(&id, &ReplicaRecord::Opened(vec![Failure::out_of_memory(ViewId(1))]));
+            let stopped = vec![Failure::out_of_memory(ViewId(1))];
+            let record =
+                if kept > 0 { ReplicaRecord::Reopened(stopped, Epoch(8)) } else { ReplicaRecord::Opened(stopped) };
+            ledger.apply_to_replica(&id, &record);
             let fork = ledger.replica(&id);
             assert_eq!((fork.checkpoint.epoch, fork.members.has_stopped(ViewId(1))), (Epoch(kept), true));
         }

@@ -14,6 +14,7 @@ mod parts;
 mod preloads;
 mod replay;
 mod roster;
+mod shown;
 mod sides;
 mod skew;
 mod slow;
@@ -31,7 +32,7 @@ use std::time::Duration;
 
 use freshet_protocol::control::{Identity, Order, SaveOrder};
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Epoch, Generation, Name, Term};
+use freshet_protocol::{Epoch, Generation, Name, Term, ViewId};
 use tokio::time::Instant;
 
 pub use assign::assignment;
@@ -54,6 +55,7 @@ use mirrors::Mirrors;
 use moving::{Move, Preload};
 use preloads::Preloads;
 use replay::ReplayCost;
+use shown::Shown;
 use skew::Skew;
 use traffic::Traffic;
 use warden::{Stall, TableChanges};
@@ -138,6 +140,7 @@ pub struct Steering {
     hurried: BTreeSet<Name>,
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
+    pub shown: Shown,
     pub twin: Option<OtherTwin>,
     pub turn: Turn,
 }
@@ -165,6 +168,7 @@ impl Steering {
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
+            shown: Shown::default(),
             twin: None,
             turn: Turn::Go,
         }
@@ -274,7 +278,13 @@ impl Steering {
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.newest_checkpoint()));
 
         let (mut tables, mut lifted, mut remedy) = (TableChanges::default(), Vec::new(), None);
-        let stall = Stall { length: admission.standstill(now), catalog: ledger.catalog_after(admission.computed()) };
+        let mut stopped = Vec::new();
+        let stall = Stall {
+            length: admission.standstill(now),
+            catalog: ledger.catalog_after(admission.computed()),
+            epoch: self.shown.unfinished,
+            hopeless: self.shown.hopeless_epoch(now),
+        };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
             Diagnosis::Restart { mut workers, mut stops, since } => {
@@ -284,6 +294,8 @@ impl Steering {
                 for failure in &stops.views {
                     tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                 }
+                let views = stops.views.iter().map(|stop| stop.view).filter(|it| !it.is_replan() && !it.is_narrowing());
+                stopped.extend(views.chain(stops.tables.stopped.keys().map(|table| ViewId(table.0))));
                 stops.views.extend(stops.remedy.iter().flat_map(Remedy::stops));
                 (tables, lifted, remedy) = (stops.tables, stops.lifted, stops.remedy);
 
@@ -324,6 +336,7 @@ impl Steering {
         let (mut members, rebalances) =
             target.into_members(unused, ledger.members, whole, stall.catalog, &self.traffic);
         tables.apply(&mut members, ledger);
+        self.shown.defer(&stopped, &mut members, ledger);
         let is_for_fork =
             (remedy.is_some() || !lifted.is_empty()) && members.workers == ledger.members.workers && !was_recovering;
         match remedy {

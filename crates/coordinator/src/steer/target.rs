@@ -260,7 +260,7 @@ impl Target {
         let stopped = self.newly_stopped.iter().chain(&before.stopped).map(|failure| (failure.view, failure.clone()));
         let mut stopped_since = before.stopped_since.clone();
         stopped_since.add(&self.newly_stopped, &before.stopped, stuck);
-        stopped_since.forget(start.catalog.version);
+        stopped_since.forget(start.catalog.version, start.epoch);
         let routing = traffic.routing(&machines(&self.workers));
         let members = Members {
             generation,

@@ -99,6 +99,10 @@ pub struct Stall {
     pub length: Duration,
     /// Of the first unfinished epoch. The stops of the next generation begin with it.
     pub catalog: CatalogVersion,
+    /// That epoch.
+    pub epoch: Epoch,
+    /// As [`Shown::hopeless_epoch`](super::Shown::hopeless_epoch).
+    pub hopeless: Option<Epoch>,
 }
 
 /// What the next generation is to do without.
@@ -278,7 +282,7 @@ impl Warden {
                 Fault::Costly(fork) => costly.push(fork),
                 Fault::Broken(failures) => stops.views.extend_from_slice(failures),
                 Fault::BrokenTable(table) => stops.add(&Culprit::Table(*table), BUG),
-                _ => {}
+                Fault::OutOfMemory(_) | Fault::Severed(_) | Fault::Unreachable(_) | Fault::Malformed(_) => {}
             }
         }
         if stops.is_empty() {
@@ -287,7 +291,11 @@ impl Warden {
             }
         }
         if self.is_stuck_on_dropped(now, roster, ledger, stall) {
-            stop_dropped(ledger, &mut stops);
+            stop_dropped(ledger, self.has_failing_replay().then_some(stall.epoch), &mut stops);
+        }
+        if let Some(epoch) = stall.hopeless {
+            let deferred = members.stopped.iter().filter(|stop| members.stopped_since.spares(stop.view, epoch));
+            stops.views.extend(deferred.cloned());
         }
         if stall.length > STUCK_AFTER && has_problem(roster, ledger.members) {
             stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
@@ -315,7 +323,7 @@ impl Warden {
         // once, so they are waited for unless there are signs that they never will again. So are those that a sink is due.
         if stall.catalog < ledger.state.reached || ledger.owed_to_sinks() == OwedToSinks::AllEpochs {
             self.wasted = Duration::ZERO;
-            return self.fatal_generations.len() > DEATHS_IN_REPLAY || self.troubled > PROBLEM_PATIENCE;
+            return self.has_failing_replay();
         }
         let members = ledger.members.workers.iter().filter_map(|worker| roster.process(worker));
         let occupations = members.filter_map(|known| known.vitals.occupation.as_ref());
@@ -330,6 +338,10 @@ impl Warden {
         let (more, less) = (part * wasting, part * (are_wasted.len() as u32 - wasting));
         self.wasted = (self.wasted + more).saturating_sub(less).min(STUCK_AFTER);
         stall.length > STUCK_AFTER && (self.wasted == STUCK_AFTER || has_problem || self.fatal_generations.len() > 1)
+    }
+
+    fn has_failing_replay(&self) -> bool {
+        self.fatal_generations.len() > DEATHS_IN_REPLAY || self.troubled > PROBLEM_PATIENCE
     }
 
     fn note_deaths(&mut self, roster: &Roster, ledger: &ReplicaLedger, standstill: Duration) {
@@ -448,14 +460,18 @@ fn spare_ended_replans(ledger: &ReplicaLedger, stops: &mut Stops) {
 }
 
 /// Adds the views and tables that have been dropped, and the builds that have been cancelled, but that a replay from the checkpoint would still compute.
-fn stop_dropped(ledger: &ReplicaLedger, stops: &mut Stops) {
+/// Those that are computed only for sinks count if they are in the `failing` epoch.
+fn stop_dropped(ledger: &ReplicaLedger, failing: Option<Epoch>, stops: &mut Stops) {
+    let (members, stuck) = (ledger.members, failing.unwrap_or(Epoch(u64::MAX)));
+    let runs = |view| !members.has_stopped(view) || members.stopped_since.spares(view, stuck);
     // A view that was moved away may have been moved back since.
-    let is_due = |view: &ViewId| !ledger.members.has_stopped(*view) && !ledger.computes(*view);
+    let is_due = |view: &ViewId| runs(*view) && !ledger.computes(*view);
     let views = ledger.state.dropped.iter().map(|(_, view)| *view).filter(is_due);
     stops.add(&Culprit::Views(views.collect()), DROPPED);
     let mut unfinished = BTreeSet::new();
     for work in ledger.epochs_after(ledger.checkpoint.epoch) {
-        for input in work.all_inputs().filter(|input| !ledger.tables.contains_key(&input.table)) {
+        let inputs = work.all_inputs().filter(|input| !members.withholds(input.table, stuck));
+        for input in inputs.filter(|input| !ledger.tables.contains_key(&input.table)) {
             stops.add(&Culprit::Table(input.table), DROPPED);
         }
         if let Some(step) = &work.build {
@@ -511,7 +527,7 @@ mod tests {
         ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
         ledger.steps.insert(Epoch(1), [(TeamId::default(), BuildStep { restores, ..BuildStep::default() })].into());
         let mut stops = Stops::default();
-        stop_dropped(&ledger.default_replica(), &mut stops);
+        stop_dropped(&ledger.default_replica(), None, &mut stops);
         Arc::make_mut(&mut ledger.default_mut().members).stopped = stops.views;
         let work = ledger.default_replica().epochs_after(Epoch(0)).next().unwrap();
         assert!(work.is_restoring() && work.restores().is_empty());
@@ -589,8 +605,11 @@ mod tests {
             Progress { suspect, ..Progress::default() },
         );
         (0..300).find(|beat| {
-            let stall =
-                Stall { length: Duration::from_millis(200) * *beat, catalog: ledger.catalog_after(Epoch(computed)) };
+            let stall = Stall {
+                length: Duration::from_millis(200) * *beat,
+                catalog: ledger.catalog_after(Epoch(computed)),
+                ..Stall::default()
+            };
             roster.heartbeat(began + stall.length, &peer, at(*beat));
             !warden.review(began + stall.length, &roster, &ledger, stall).is_empty()
         })

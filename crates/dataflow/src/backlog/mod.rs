@@ -10,11 +10,14 @@
 //! A view that has only lost its name goes on changing. The backlog gets its changes until the switch, which then works out
 //! all differences at once.
 
+mod gaps;
 mod queue;
 mod read;
 
+use std::collections::BTreeSet;
+
 use freshet_plan::{NodeId, Placement, SinkStart};
-use freshet_protocol::backlog::BacklogId;
+use freshet_protocol::backlog::{BacklogId, GapCause};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
@@ -22,6 +25,7 @@ use freshet_rows::Changes;
 use freshet_state::{Key, State};
 use serde::{Deserialize, Serialize};
 
+use self::gaps::Gaps;
 use self::queue::{Head, Kind, Queues};
 pub use self::read::answer;
 use crate::answer::scan;
@@ -43,8 +47,7 @@ fn node_of_rows(id: BacklogId) -> NodeId {
     stored_node(Source::View(ViewId(id.0)))
 }
 
-/// Its queues are in [`HOME`]. That of changes has an entry for each epoch in which a gap began (`[1]`) or ended (`[0]`), and
-/// that of differences has one for each switch that repartitions. It is a node of its own because it is written in another stage.
+/// The [`Gaps`] have a node of their own, because they are written in another stage.
 fn node_of_gaps(id: BacklogId) -> NodeId {
     stored_node(Source::Table(TableId(id.0)))
 }
@@ -79,6 +82,10 @@ impl Following {
         state.tables(node_of_rows(id), epoch).map(FOLLOWING_SLOT).get(Key::new(Vnode::SHARED, &[0])).map(decode)
     }
 
+    fn write(&self, state: &mut State, id: BacklogId, epoch: Epoch) {
+        state.tables(node_of_rows(id), epoch).map(FOLLOWING_SLOT).put(Key::new(Vnode::SHARED, &[0]), &encode(self));
+    }
+
     /// The switch whose difference a vnode still lacks.
     fn due_in(&self, head: &Head) -> Option<Switch> {
         self.switch.filter(|switch| head.compared < switch.epoch)
@@ -95,8 +102,9 @@ pub struct Backlogs {
 struct Backlog {
     id: BacklogId,
     view: ViewId,
-    /// Whether that view is backfilled and runs, so that it is the one that is followed.
-    has_view: bool,
+    wants_snapshot: bool,
+    /// Why that view is not the one that is followed, if it is not.
+    absence: Option<GapCause>,
     /// The stage of the view's rows. Only in that do the rows and the backlog stand at the same epoch.
     stage: usize,
     following: Following,
@@ -125,6 +133,7 @@ impl Backlogs {
             let following = stored.unwrap_or(Following { began: epoch, is_lost, ..Following::default() });
             let is_born = Ledger::open(state, epoch).birth(view).is_some();
             let vertex = circuit.sinks.get(&view).map(|vertex| &circuit.vertices[*vertex]);
+            let absence = if vertex.is_some() { GapCause::Incomplete } else { GapCause::Stop };
             // A view that needs no backfill is born with this epoch, which no new circuit follows.
             let vertex = vertex.filter(|_| (is_born || work.build.is_none()) && !following.is_lost);
             let mut running = circuit.sinks.values().map(|vertex| &circuit.vertices[*vertex]);
@@ -132,7 +141,8 @@ impl Backlogs {
             let mut backlog = Backlog {
                 id,
                 view,
-                has_view: vertex.is_some(),
+                wants_snapshot: run.start != SinkStart::Now,
+                absence: vertex.is_none().then_some(absence),
                 stage: vertex.or(former).map_or(0, |vertex| vertex.stage),
                 following,
                 compared: 0,
@@ -145,19 +155,8 @@ impl Backlogs {
             };
             match vertex.map(|vertex| vertex.node) {
                 Some(rows) if following.rows != Some(rows) => {
-                    backlog.compare(state, epoch, &owned, usize::MAX);
-                    let placement = circuit.catalog.placement(Source::View(view));
-                    let repartitions =
-                        backlog.following.placement.replace(placement).is_some_and(|old| old != placement);
-                    let switch = Switch { epoch, time: work.time, former_rows: following.rows, repartitions };
-                    backlog.following.switch = Some(switch);
-                    if following.rows.is_none() && run.start == SinkStart::Now {
-                        backlog.following.unwanted_snapshot = epoch;
-                    }
-                    (backlog.following.rows, backlog.compared) = (Some(rows), 0);
-                    if former.is_some() {
-                        backlog.compare(state, epoch, &owned, usize::MAX);
-                    }
+                    backlog.following.is_running = former.is_some();
+                    backlog.switch(circuit, state, (epoch, work.time), &owned);
                 }
                 // The rows have changed while other workers computed the view.
                 Some(_) if !following.is_running => backlog.following.is_lost = true,
@@ -165,8 +164,7 @@ impl Backlogs {
             }
             backlog.following.is_running = vertex.or(former).is_some() && !backlog.following.is_lost;
             if stored != Some(backlog.following) {
-                let mut slot = state.tables(node_of_rows(id), epoch).map(FOLLOWING_SLOT);
-                slot.put(Key::new(Vnode::SHARED, &[0]), &encode(&backlog.following));
+                backlog.following.write(state, id, epoch);
             }
             all.push(backlog);
         }
@@ -221,34 +219,65 @@ impl Backlogs {
     /// Does a bounded amount of comparing and deleting, once the operators of a stage have run.
     pub fn maintain(&mut self, state: &mut State, epoch: Epoch, stage: usize) {
         for backlog in self.all.iter_mut().filter(|backlog| backlog.stage == stage) {
-            backlog.compare(state, epoch, &self.owned, COMPARED_BYTES_MAX);
+            backlog.compare(state, epoch, &self.owned, Pace::Bounded);
             backlog.delete(state, epoch, &self.owned);
         }
     }
 
-    /// Notes which views have no answer at an epoch, once its errors are known.
-    pub fn note_gaps(&self, state: &mut State, at: (Epoch, Timestamp)) {
-        for backlog in self.all.iter().filter(|_| self.owned.first() == Some(&HOME)) {
+    /// Ends an epoch, once its errors are known. It switches to the views that are `born` with it, since readers have those at
+    /// this very epoch, and notes which views have no answer. No later epoch has begun if any view is born.
+    pub fn end_epoch(&mut self, circuit: &Circuit, state: &mut State, at: (Epoch, Timestamp), born: &BTreeSet<ViewId>) {
+        for backlog in &mut self.all {
+            let is_new = |view| backlog.following.rows != Some(circuit.vertices[circuit.sinks[view]].node);
+            if born.get(&backlog.view).is_some_and(is_new) && !backlog.following.is_lost {
+                backlog.switch(circuit, state, at, &self.owned);
+                backlog.following.write(state, backlog.id, at.0);
+            }
+            if self.owned.first() != Some(&HOME) {
+                continue;
+            }
             let entries = Ledger::open(state, at.0).timelines.between(backlog.view, at.0, at.0);
             let is_in_error = entries.into_iter().flatten().any(|entry| entry.cause.is_some());
-            let flag = [u8::from(is_in_error || !backlog.has_view)];
-            let tables = state.tables(node_of_gaps(backlog.id), at.0);
-            let mut newest = tables.map(FOLLOWING_SLOT);
-            if newest.get(Key::new(HOME, &[0])).unwrap_or(&[0]) != flag {
-                newest.put(Key::new(HOME, &[0]), &flag);
-                Queues::open(tables).push(HOME, Kind::Changes, at, &flag);
-            }
+            let mut gaps = Gaps::open(state.tables(node_of_gaps(backlog.id), at.0));
+            gaps.note(at, backlog.absence.or(is_in_error.then_some(GapCause::Error)));
             if backlog.following.switch.is_some_and(|switch| switch.repartitions && switch.epoch == at.0) {
-                Queues::open(tables).push(HOME, Kind::Differences, at, &[]);
+                gaps.note_repartition(at);
             }
-            Queues::open(tables).delete(HOME, backlog.sent, |_| true);
+            gaps.delete(backlog.sent);
         }
     }
 }
 
+/// How many of the differences that are due are worked out.
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    Bounded,
+    AllTheRest,
+    /// All, before either view has changed again.
+    AtTheSwitch,
+}
+
 impl Backlog {
-    /// Works out the differences of some more vnodes, until that has read `bytes_max`.
-    fn compare(&mut self, state: &mut State, epoch: Epoch, owned: &[Vnode], bytes_max: usize) {
+    /// Follows its view from now on, which is the beginning or the end of an epoch.
+    fn switch(&mut self, circuit: &Circuit, state: &mut State, (epoch, time): (Epoch, Timestamp), owned: &[Vnode]) {
+        self.compare(state, epoch, owned, Pace::AllTheRest);
+        let (vertex, former_rows) = (&circuit.vertices[circuit.sinks[&self.view]], self.following.rows);
+        let placement = circuit.catalog.placement(Source::View(self.view));
+        let repartitions = self.following.placement.replace(placement).is_some_and(|old| old != placement);
+        self.following.switch = Some(Switch { epoch, time, former_rows, repartitions });
+        if former_rows.is_none() && !self.wants_snapshot {
+            self.following.unwanted_snapshot = epoch;
+        }
+        (self.following.rows, self.stage, self.absence) = (Some(vertex.node), vertex.stage, None);
+        (self.compared, self.newest, self.needs_former_rows) = (0, epoch, true);
+        if std::mem::replace(&mut self.following.is_running, true) {
+            self.compare(state, epoch, owned, Pace::AtTheSwitch);
+        }
+    }
+
+    /// Works out the differences of some more vnodes.
+    fn compare(&mut self, state: &mut State, epoch: Epoch, owned: &[Vnode], pace: Pace) {
+        let bytes_max = if pace == Pace::Bounded { COMPARED_BYTES_MAX } else { usize::MAX };
         // A sink does not wait for a snapshot that it does not want.
         let Some(switch) = self.following.switch.filter(|switch| switch.epoch > self.sent) else { return };
         let (node, mut bytes) = (node_of_rows(self.id), 0);
@@ -269,6 +298,8 @@ impl Backlog {
             });
             let mut queues = Queues::open(state.tables(node, epoch));
             let since = queues.after(vnode, &head, Kind::Changes, Epoch(switch.epoch.0 - 1));
+            // At the switch, any changes of its epoch are the former view's.
+            let since = since.filter(|_| pace != Pace::AtTheSwitch);
             let since = since.flat_map(|(number, _)| Changes::read(queues.rows(vnode, Kind::Changes, number)));
             let taken_back = since.chain(former.iter()).map(|(row, count)| (row, count.wrapping_neg()));
             let difference = Changes::net(present.iter().chain(taken_back).inspect(|(row, _)| bytes += row.len()));

@@ -1,17 +1,17 @@
 //! Answers gateways' questions about a backlog.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 
 use bytes::Bytes;
 use freshet_plan::SinkView;
-use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Gap, Survey};
+use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Survey};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::Changes;
-use freshet_state::Key;
 
+use super::gaps::Gaps;
 use super::queue::{Head, KINDS, Kind, Label, Queues};
-use super::{Backlogs, FOLLOWING_SLOT, Following, Switch, node_of_gaps, node_of_rows};
+use super::{Backlogs, Following, Switch, node_of_gaps, node_of_rows};
 use crate::lane::Lane;
 use crate::ledger::HOME;
 
@@ -70,29 +70,13 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     reply.unwrap_or(BacklogReply::Sent)
 }
 
-/// The gaps that have not ended by an epoch, and the repartitions since. `None` if some have been deleted.
+/// What only the owner of [`HOME`] knows.
 fn survey_home(lane: &mut Lane, view: &SinkView, epoch: Epoch, after: Epoch) -> Option<Survey> {
-    let (mut gaps, mut gap_ends) = (Vec::<Gap>::new(), BTreeMap::new());
     if !lane.owned[HOME.index()] {
         return Some(Survey::default());
     }
-    let tables = lane.state.tables(node_of_gaps(view.backlog), epoch);
-    let is_in_gap = tables.map(FOLLOWING_SLOT).get(Key::new(HOME, &[0])) == Some(&[1]);
-    let queues = Queues::open(tables);
-    let head = Some(queues.head(HOME)).filter(|head| head.deleted <= after)?;
-    for (number, label) in queues.after(HOME, &head, Kind::Changes, after).take(2 * Survey::GAPS_MAX) {
-        match queues.rows(HOME, Kind::Changes, number) {
-            [0] => {
-                let start = gaps.pop().map_or(after, |gap| gap.start);
-                gaps.push(Gap { start, end: Some(label.epoch) });
-                gap_ends.insert(label.epoch, label.time);
-            }
-            _ => gaps.push(Gap { start: label.epoch, end: None }),
-        }
-    }
-    gaps.extend((is_in_gap && gaps.is_empty()).then_some(Gap { start: after, end: None }));
-    let repartitions = queues.after(HOME, &head, Kind::Differences, after).map(|(_, label)| label.epoch).collect();
-    Some(Survey { gaps, gap_ends, repartitions, forks: view.forks.clone(), ..Survey::default() })
+    let survey = Gaps::open(lane.state.tables(node_of_gaps(view.backlog), epoch)).survey(after)?;
+    Some(Survey { forks: view.forks.clone(), ..survey })
 }
 
 /// Reads what follows `after` in all of a worker's vnodes. Its methods give `None` if some of that has been deleted.

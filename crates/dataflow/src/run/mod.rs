@@ -172,7 +172,7 @@ impl<'a> Run<'a> {
             // Only sinks and tables run in this stage, and they raise no errors.
             Ledger::open(state, epoch).close_step(circuit, self.flight, &errors)?;
             if self.flight.is_ending() {
-                circuit.backlogs.borrow().note_gaps(state, (epoch, self.flight.time));
+                circuit.backlogs.borrow_mut().end_epoch(circuit, state, (epoch, self.flight.time), &self.flight.births);
             }
             return Ok(());
         }

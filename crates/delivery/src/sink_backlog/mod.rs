@@ -3,6 +3,7 @@
 //! Only twin A is read. It may yet stop a view as of its own checkpoint, which would take back what twin B has saved since.
 
 mod route;
+mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_plan::{Sink, SinkView};
 use freshet_protocol::backlog::{
-    BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, ForkedBacklog, Survey,
+    BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, ForkedBacklog, Gap, GapCause, Survey,
 };
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::team::Replica;
@@ -23,6 +24,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use self::route::{Holder, Hop, Leg, Route};
+pub use self::tally::Tally;
 
 /// Of all workers together. A worker computes no epoch while it makes its part, which takes a few milliseconds.
 const PAGE_BYTES: u64 = 512 << 10;
@@ -57,11 +59,29 @@ pub struct Backlogs {
     pub page_bytes: u64,
 }
 
-/// The epochs `after + 1 ..= upto`. All of a sink's views have an answer at `upto`.
+/// The epochs `after + 1 ..= upto`. The views that are read have an answer at `upto`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
     pub after: Epoch,
     pub upto: Epoch,
+}
+
+impl Span {
+    /// The least span around it that neither begins nor ends in one of these gaps.
+    fn widened(mut self, gaps: &[Gap]) -> Span {
+        while let Some(gap) = gaps.iter().find(|gap| gap.contains(self.upto)) {
+            self.upto = gap.end.expect("a later epoch is in no gap");
+        }
+        Span { after: last_outside(gaps, self.after), ..self }
+    }
+}
+
+/// The newest epoch up to this one that is in no gap.
+fn last_outside(gaps: &[Gap], mut epoch: Epoch) -> Epoch {
+    while let Some(gap) = gaps.iter().find(|gap| gap.contains(epoch)) {
+        epoch = gap.before();
+    }
+    epoch
 }
 
 /// What a sink has yet to send.
@@ -69,8 +89,9 @@ pub struct Outstanding {
     pub survey: Survey,
     /// The newest epoch that may be sent. It is in a checkpoint, and in no gap. `None` if there is no such unsent epoch.
     pub ready: Option<Epoch>,
-    /// For each view, the teams that have the epochs up to that one.
-    legs: Vec<Vec<Leg>>,
+    /// For each view, the teams that have the epochs up to that one, and its own gaps.
+    routes: Vec<Route>,
+    after: Epoch,
 }
 
 impl Outstanding {
@@ -78,23 +99,23 @@ impl Outstanding {
     /// widened to whole gaps.
     pub fn span(&self, first: Epoch, epochs: u64) -> Option<Span> {
         let ready = self.ready.filter(|ready| first <= *ready)?;
-        let mut upto = Epoch(first.0 + epochs - 1).min(ready);
-        while let Some(gap) = self.survey.gaps.iter().find(|gap| gap.contains(upto)) {
-            upto = gap.end.expect("a later epoch is in no gap");
-        }
-        let mut after = Epoch(first.0 - 1);
-        while let Some(gap) = self.survey.gaps.iter().find(|gap| gap.contains(after)) {
-            after = gap.before();
-        }
-        Some(Span { after, upto })
+        let upto = Epoch(first.0 + epochs - 1).min(ready);
+        Some(Span { after: Epoch(first.0 - 1), upto }.widened(&self.survey.gaps))
+    }
+
+    /// Lets no later epoch than this one be ready.
+    pub fn end_by(&mut self, epoch: Epoch) {
+        let ready = self.ready.map(|ready| last_outside(&self.survey.gaps, ready.min(epoch)));
+        self.ready = ready.filter(|ready| *ready > self.after && *ready >= self.survey.began);
+    }
+
+    /// Each gap, with the position of its view.
+    pub fn gaps(&self) -> impl Iterator<Item = (usize, Gap)> {
+        self.routes.iter().enumerate().flat_map(|(view, route)| route.gaps.iter().map(move |gap| (view, *gap)))
     }
 
     pub fn reads_forks(&self) -> bool {
-        self.legs.iter().flatten().any(|leg| leg.team.is_fork() || leg.hop.is_some())
-    }
-
-    fn is_repartitioned(&self, span: Span) -> bool {
-        self.survey.repartitions.iter().any(|epoch| span.after < *epoch && *epoch <= span.upto)
+        self.routes.iter().flat_map(|route| &route.legs).any(|leg| leg.team.is_fork() || leg.hop.is_some())
     }
 }
 
@@ -118,7 +139,7 @@ impl Backlogs {
         // Any fork that this status lacks begins from this checkpoint, or from a later one.
         let (checkpoint, newest_fork) = self.uplink.until(with_newest_fork).await;
         let asked = BacklogQuestion::Survey { after, sent: sent.min(checkpoint), newest_fork };
-        let (mut survey, mut legs, mut ready) = (Survey::default(), Vec::new(), checkpoint);
+        let (mut survey, mut routes, mut ready) = (Survey::default(), Vec::new(), checkpoint);
         let twin = Replica::of(&self.team).other_twin();
         for view in &self.views {
             if self.uplink.cluster().computed_by(&twin).is_some() {
@@ -130,22 +151,27 @@ impl Backlogs {
             let forks = first.survey.forks.iter().filter(|_| !first.survey.gaps.is_empty());
             let forks = join_all(forks.map(|(fork, copy)| self.survey_fork(fork, copy, view.backlog, after))).await;
             let (lacks_forks, mut holders) = (forks.iter().any(Option::is_none), vec![first]);
-            for fork in forks.into_iter().flatten().filter(|fork| !matches!(fork, Err(BacklogError::Lost))) {
-                holders.push(fork?);
+            let mut has_lost_fork = false;
+            for fork in forks.into_iter().flatten() {
+                match fork {
+                    Err(BacklogError::Lost) => has_lost_fork = true,
+                    fork => holders.push(fork?),
+                }
             }
-            let route = Route::find(&holders, lacks_forks, after)?;
+            let mut route = Route::find(&holders, lacks_forks, after)?;
+            // That fork may have shown the epochs that no other team has.
+            route.gaps.iter_mut().filter(|_| has_lost_fork).for_each(|gap| gap.cause = GapCause::Mixed);
             ready = ready.min(route.legs.last().map_or(after, |leg| leg.upto));
             for Holder { survey: Survey { began, oldest, bytes, .. }, .. } in holders {
                 survey.add(Survey { began, oldest, bytes, ..Survey::default() });
             }
             let oldest = route.legs.iter().find_map(|leg| Some((leg.upto, leg.hop.as_ref()?.time)));
-            survey.add(Survey { oldest, gaps: route.gaps, repartitions: route.repartitions, ..Survey::default() });
-            legs.push(route.legs);
+            survey.add(Survey { oldest, gaps: route.gaps.clone(), ..Survey::default() });
+            routes.push(route);
         }
-        while let Some(gap) = survey.gaps.iter().find(|gap| gap.contains(ready)) {
-            ready = gap.before();
-        }
-        Ok(Outstanding { ready: (ready > after && ready >= survey.began).then_some(ready), survey, legs })
+        let mut outstanding = Outstanding { ready: Some(checkpoint), survey, routes, after };
+        outstanding.end_by(ready);
+        Ok(outstanding)
     }
 
     /// The forks that the sink has left behind once it has sent this epoch, and that will never have a later one.
@@ -158,8 +184,12 @@ impl Backlogs {
                         it.survey.forks.get(fork).is_some_and(|reached| !reached.has_view)
                             && it.gap_at(sent).is_some_and(|gap| gap.end.is_none())
                     }
-                    Some(Err(error)) => error == BacklogError::Lost,
-                    None => false,
+                    // It has nothing to send, but it must put in doubt each gap that it could have filled.
+                    Some(Err(BacklogError::Lost)) => {
+                        let first = self.survey_team(&self.team, view.backlog, only_survey(sent)).await;
+                        first.is_ok_and(|first| first.survey.gaps.is_empty())
+                    }
+                    Some(Err(BacklogError::Sent | BacklogError::ForkClosed)) | None => false,
                 };
                 spent.extend(is_spent.then(|| (view.backlog, fork.clone())));
             }
@@ -175,8 +205,7 @@ impl Backlogs {
         id: BacklogId,
         after: Epoch,
     ) -> Option<Result<Holder, BacklogError>> {
-        let asked = BacklogQuestion::Survey { after, sent: Epoch(0), newest_fork: Generation(0) };
-        match timeout(FORK_WAIT_MAX, self.survey_team(fork, id, asked)).await.ok()? {
+        match timeout(FORK_WAIT_MAX, self.survey_team(fork, id, only_survey(after))).await.ok()? {
             Err(BacklogError::ForkClosed) => None,
             surveyed => Some(surveyed.map(|holder| Holder { base: Some(copy.base), ..holder })),
         }
@@ -193,13 +222,15 @@ impl Backlogs {
         Ok(Holder { team: team.clone(), base: None, checkpoint: checkpoint.min(last_known), survey })
     }
 
-    /// Begins to read the view at this position. Each epoch is a span of its own, but a gap is netted with its end.
+    /// Begins to read the view at this position. Each epoch is a span of its own, but a gap of this view is netted with its end.
     pub fn read<'a>(&'a self, view: usize, outstanding: &'a Outstanding, unread: Span) -> BacklogReader<'a> {
         BacklogReader {
             backlogs: self,
             outstanding,
             view: &self.views[view],
-            legs: &outstanding.legs[view],
+            gaps: &outstanding.routes[view].gaps,
+            repartitions: &outstanding.routes[view].repartitions,
+            legs: &outstanding.routes[view].legs,
             upto: unread.upto,
             team: &self.team,
             hop: None,
@@ -233,8 +264,9 @@ impl Backlogs {
                 match answer.reply {
                     Reply::Backlog(BacklogReply::Sent) => return Err(BacklogError::Sent),
                     Reply::Backlog(BacklogReply::Lost) => return Err(BacklogError::Lost),
-                    Reply::Backlog(reply) if reply != BacklogReply::NotReady => replies.push(reply),
-                    _ => {}
+                    Reply::Backlog(BacklogReply::NotReady) | Reply::TooOld | Reply::Superseded => {}
+                    Reply::Backlog(reply) => replies.push(reply),
+                    _ => unreachable!("a backlog was asked for"),
                 }
             }
             if replies.len() == members && members > 0 {
@@ -242,6 +274,24 @@ impl Backlogs {
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
+    }
+}
+
+/// A survey that lets the workers delete nothing.
+fn only_survey(after: Epoch) -> BacklogQuestion {
+    BacklogQuestion::Survey { after, sent: Epoch(0), newest_fork: Generation(0) }
+}
+
+fn layout_of(view: &SinkView) -> RowLayout {
+    RowLayout::new(&Vec::from_iter(view.columns.iter().map(|column| column.ty)))
+}
+
+/// It appends a row's key, or all of the row if the view has none.
+fn key_writer(view: &SinkView) -> impl Fn(&[u8], &mut Vec<u8>) {
+    let layout = layout_of(view);
+    move |row, key| match &view.key {
+        Some(columns) => layout.write_key(row, columns, key),
+        None => key.extend_from_slice(row),
     }
 }
 
@@ -263,6 +313,9 @@ pub struct BacklogReader<'a> {
     backlogs: &'a Backlogs,
     outstanding: &'a Outstanding,
     view: &'a SinkView,
+    /// Those of this view alone.
+    gaps: &'a [Gap],
+    repartitions: &'a [Epoch],
     /// The legs that it has yet to begin, and the epoch at which it ends.
     legs: &'a [Leg],
     upto: Epoch,
@@ -286,12 +339,18 @@ impl BacklogReader<'_> {
         BacklogReader { is_merged: true, ..self }
     }
 
+    /// Has it give each epoch of an error too. Those lack the rows that failed, so they must not be sent.
+    #[must_use]
+    pub fn through_gaps(self) -> Self {
+        BacklogReader { gaps: &[], ..self }
+    }
+
     pub async fn next(&mut self) -> Result<Option<Piece>, BacklogError> {
         loop {
             if let Some(piece) = self.whole.pop_front() {
                 return Ok(Some(piece));
             } else if let Some((span, time, from)) = self.paged {
-                if self.hop.is_some() || self.outstanding.is_repartitioned(span) {
+                if self.hop.is_some() || self.is_repartitioned(span) {
                     self.regroup(span, time, from).await?;
                     continue;
                 }
@@ -309,6 +368,10 @@ impl BacklogReader<'_> {
                 self.read_epochs().await?;
             }
         }
+    }
+
+    fn is_repartitioned(&self, span: Span) -> bool {
+        self.repartitions.iter().any(|epoch| span.after < *epoch && *epoch <= span.upto)
     }
 
     fn bytes_max(&self) -> u64 {
@@ -329,16 +392,12 @@ impl BacklogReader<'_> {
             all.entries.extend(epochs.entries);
             all.next = all.next.into_iter().chain(epochs.next).min().filter(|(next, _)| *next <= upto);
         }
-        let span_from = |first| {
-            let span = self.outstanding.span(first, 1).expect("it is not past the epochs that are ready");
-            // A leg may begin or end in a gap of another view.
-            Span { after: span.after.max(after), upto: span.upto.min(upto) }
-        };
         all.entries.sort_by_key(|(at, ..)| *at);
         let mut rest = &mut all.entries[..];
         while let Some((first, time)) = rest.first().map(|(at, ..)| *at).into_iter().chain(all.next).min() {
-            let span = span_from(first);
-            if all.next.is_some_and(|(next, _)| next <= span.upto) || self.outstanding.is_repartitioned(span) {
+            let span = Span { after: Epoch(first.0 - 1), upto: first }.widened(self.gaps);
+            assert!(after <= span.after && span.upto <= upto, "a leg begins or ends in a gap of its view");
+            if all.next.is_some_and(|(next, _)| next <= span.upto) || self.is_repartitioned(span) {
                 // After other spans, it gets another chance to fit.
                 self.paged = self.whole.is_empty().then_some((span, time, Vnode(0)));
                 self.unread.after = if self.whole.is_empty() { span.upto } else { span.after };
@@ -359,7 +418,7 @@ impl BacklogReader<'_> {
 
     /// Reads all of a span, files each row under the vnode of its key's plain hash, and keeps as many vnodes as fit.
     async fn regroup(&mut self, span: Span, time: Timestamp, from: Vnode) -> Result<(), BacklogError> {
-        let layout = RowLayout::new(&Vec::from_iter(self.view.columns.iter().map(|column| column.ty)));
+        let write_key = key_writer(self.view);
         let (mut kept, mut bytes, mut key) = (BTreeMap::<Vnode, Changes>::new(), 0, Vec::new());
         let added = Span { after: self.hop.map_or(span.after, |hop| hop.taken_back.after), ..span };
         let (mut unread, mut until) = (vec![(self.team, added, 1, Vnode(0))], None);
@@ -369,10 +428,7 @@ impl BacklogReader<'_> {
             unread.extend(page.next.map(|next| (team, span, sign, next)));
             for (row, count) in page.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
                 key.clear();
-                match &self.view.key {
-                    Some(columns) => layout.write_key(row, columns, &mut key),
-                    None => key.extend_from_slice(row),
-                }
+                write_key(row, &mut key);
                 let vnode = vnode_of(&key);
                 if from <= vnode && until.is_none_or(|until| vnode < until) {
                     kept.entry(vnode).or_default().push(row, count.wrapping_mul(sign));

@@ -5,7 +5,7 @@
 //! A view is the same in every team that has it at an epoch, so a reader may change teams at any epoch that both have. If
 //! they have none in common, as after a stop or a replacement, the reader makes a [`Hop`].
 
-use freshet_protocol::backlog::{Gap, Survey};
+use freshet_protocol::backlog::{Gap, GapCause, Survey};
 use freshet_protocol::{Epoch, TeamId, Timestamp};
 
 use super::{BacklogError, Span};
@@ -82,10 +82,12 @@ impl Route {
             let is_certain = |next, is_hop: bool| next == at.next() && !is_hop || Some(next) <= settled;
             let nearest = ways.min_by_key(|(next, is_hop, _)| (*next, *is_hop));
             let Some((next, is_hop, to)) = nearest.filter(|(next, is_hop, _)| is_certain(*next, *is_hop)) else {
-                route.gaps.push(Gap { start: at.next(), end: None });
+                route.gaps.push(Gap { start: at.next(), end: None, cause: cause_of_wait(holders, at.next()) });
                 break;
             };
-            route.gaps.extend((next > at.next()).then_some(Gap { start: at.next(), end: Some(next) }));
+            route
+                .gaps
+                .extend(to.gap_at(at.next()).map(|own| crossed(holders, Gap { start: at.next(), ..*own }, is_hop)));
             let leg = if is_hop {
                 let from = holders.iter().find(|holder| holder.has(at)).ok_or(BacklogError::Lost)?;
                 let taken_back = Span { after: from.base.into_iter().chain(to.base).fold(at, Epoch::min), upto: at };
@@ -103,6 +105,25 @@ impl Route {
     }
 }
 
+/// What is known so far of why no team has this epoch. A team that runs the view knows best.
+fn cause_of_wait(holders: &[Holder], epoch: Epoch) -> GapCause {
+    let mut causes = holders.iter().filter_map(|holder| Some(holder.gap_at(epoch)?.cause));
+    causes.find(|cause| matches!(cause, GapCause::Incomplete | GapCause::Error)).unwrap_or(GapCause::Stop)
+}
+
+/// A gap of the team that is read across it, with what the other teams know of those epochs.
+fn crossed(holders: &[Holder], gap: Gap, is_hop: bool) -> Gap {
+    let mut others = holders.iter().flat_map(|holder| &holder.survey.gaps);
+    let overlaps = |other: &Gap| other.contains(gap.start) || gap.contains(other.start);
+    let hides_changes = match gap.cause {
+        GapCause::Error => is_hop,
+        GapCause::Incomplete | GapCause::Stop | GapCause::Mixed => {
+            others.any(|other| matches!(other.cause, GapCause::Error | GapCause::Mixed) && overlaps(other))
+        }
+    };
+    Gap { cause: if hides_changes { GapCause::Mixed } else { gap.cause }, ..gap }
+}
+
 #[cfg(test)]
 mod tests {
     use freshet_protocol::Generation;
@@ -112,7 +133,8 @@ mod tests {
     /// A fork's number is also its base. The fork 0 is the first team, and a gap that ends at 0 is open.
     fn holder(fork: u64, checkpoint: u64, gaps: &[(u64, u64)]) -> Holder {
         let team = if fork == 0 { TeamId::default() } else { TeamId::default().fork(Generation(fork)) };
-        let gap = |&(start, end)| Gap { start: Epoch(start), end: (end > 0).then_some(Epoch(end)) };
+        let gap =
+            |&(start, end)| Gap { start: Epoch(start), end: (end > 0).then_some(Epoch(end)), cause: GapCause::Stop };
         let gap_ends = gaps.iter().map(|(_, end)| (Epoch(*end), Timestamp(0))).collect();
         let survey = Survey { gaps: gaps.iter().map(gap).collect(), gap_ends, ..Survey::default() };
         Holder { team, base: (fork > 0).then_some(Epoch(fork)), checkpoint: Epoch(checkpoint), survey }

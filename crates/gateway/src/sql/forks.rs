@@ -7,7 +7,7 @@ use freshet_plan::{Catalog, View};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::status::TeamStatus;
 use freshet_protocol::{CatalogVersion, TeamId, ViewId};
-use freshet_sharing::{adopt_forks, unadopted_forks, views_served_by};
+use freshet_sharing::{adopt_forks, has_caught_up, unadopted_forks, views_served_by};
 use freshet_sql::{Condition, Statement};
 use freshet_uplink::Cluster;
 
@@ -89,6 +89,26 @@ impl Gateway {
                     "The backfill goes on, and the request takes effect if that ends within the pool's max_lag. \
                      To give it up sooner, lower max_lag with ALTER POOL.",
                 );
+            }
+        }
+    }
+
+    /// Waits while the view is behind in a fork of this pool. A team that took it before then would only fork it off again.
+    pub(crate) async fn until_fork_has_caught_up(&self, view: ViewId, pool: &str) -> crate::Result<()> {
+        loop {
+            let catalog = &self.delivery.catalogs().newest().await?.catalog;
+            let mut teams = catalog.serving_replicas(view).into_iter().map(|replica| replica.team);
+            let Some(fork) = teams.find(|team| team.is_fork() && team.pool() == pool) else { return Ok(()) };
+            let status = self.uplink.cluster().status().cloned().unwrap_or_default();
+            match status.teams.iter().find(|team| team.name == fork) {
+                Some(fork) if has_caught_up(fork) || catalog.stopped_in(fork).contains_key(&view) => return Ok(()),
+                Some(fork) if Duration::from_millis(fork.lag_ms) > BACKFILL_LAG_MAX => {
+                    let (name, seconds) = (catalog.name_after_swap(view), BACKFILL_LAG_MAX.as_secs());
+                    let message = format!("a sink can't begin with \"{name}\", whose fork is over {seconds} s behind");
+                    return Err(Error::new(Kind::Unavailable, "pool_too_far_behind", message)
+                        .hint("Nothing has changed. Try again once the view has caught up or has been resumed."));
+                }
+                Some(_) | None => tokio::time::sleep(RETRY_PAUSE).await,
             }
         }
     }

@@ -87,7 +87,7 @@ pub(super) fn review_backlogs(catalog: &mut Catalog) {
 pub(crate) fn owed_to_sinks(catalog: &Catalog, team: &TeamId) -> OwedToSinks {
     let backlogs = catalog.sinks.followed().filter_map(|(_, followed)| followed.forks.get(team));
     let owed = backlogs.map(|it| if it.is_stopped { OwedToSinks::SavedEpochs } else { OwedToSinks::AllEpochs });
-    owed.max().unwrap_or_default()
+    owed.chain(catalog.sinks.are_kept_by_first_team(team).then_some(OwedToSinks::SavedEpochs)).max().unwrap_or_default()
 }
 
 /// Whether the fork has the backlog of each sink that needs every epoch of the view. Otherwise it must not serve the view.
@@ -101,6 +101,11 @@ pub(super) fn has_backlogs_for(catalog: &Catalog, fork: &TeamId, view: ViewId) -
 fn is_awaited(catalog: &Catalog, view: ViewId, pool: &str) -> bool {
     let mut followers = catalog.sinks.followed().filter(|(_, followed)| followed.view == view);
     has_sink(catalog, view, pool) && followers.all(|(_, followed)| followed.forks.len() <= UNREAD_FORKS_MAX)
+}
+
+/// Whether a fork is through its costly epochs, so that another team could take its views.
+pub fn has_caught_up(fork: &TeamStatus) -> bool {
+    fork.state == ClusterState::Healthy && Duration::from_millis(fork.lag_ms) <= CHEAP_LAG_MAX
 }
 
 /// The views that a team serves.
@@ -153,9 +158,7 @@ impl ForkWatch {
             };
             // A fork's backlog is freed only after its merge, so that must not wait for the view to become cheap.
             let is_awaited = views.iter().any(|view| is_awaited(catalog, *view, fork.name.pool()));
-            let has_caught_up =
-                fork.state == ClusterState::Healthy && Duration::from_millis(fork.lag_ms) <= CHEAP_LAG_MAX;
-            if has_caught_up && (is_awaited || fork.load <= CHEAP_BUSY_MAX * fork.workers as f32) {
+            if has_caught_up(fork) && (is_awaited || fork.load <= CHEAP_BUSY_MAX * fork.workers as f32) {
                 let since = before.get(&fork.name).copied().unwrap_or(now);
                 self.cheap_since.insert(fork.name.clone(), since);
                 if is_awaited || now.since(since) >= PATIENCE * (1 << earlier_forks.min(DOUBLINGS_MAX)) {

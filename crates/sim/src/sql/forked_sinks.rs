@@ -1,7 +1,7 @@
 //! Replaces, stops and resumes sinks' views while they and their replacements are forked off and merged back.
 //!
 //! A destination must be right at every epoch that it is sent. Only a view that has been stopped may have a gap, and not
-//! at an epoch that its team had saved by then.
+//! at an epoch that its team had saved by then, or that a query has shown.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -50,7 +50,13 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
                 0..2 if is_eager && !(view.name == STOPPED && client.has_stop()) => client.find_costly(view),
                 2 if is_eager => world.recorder.history().costly = client.staged().pop().map(|(id, it)| (it.team, id)),
                 3..6 => client.replace_or_swap(&status, is_eager).await,
-                6 | 7 => client.stop_or_resume(&status, is_eager).await,
+                6 | 7 => {
+                    let stopped = VIEWS.iter().find(|view| view.name == STOPPED).expect("it is one of them");
+                    if !client.has_stop() && client.is_built(stopped) {
+                        saved.extend(client.show(stopped).await);
+                    }
+                    client.stop_or_resume(&status, is_eager).await;
+                }
                 8 | 9 => client.release_forks(&status, &sent).await,
                 10..15 => {
                     let uplink = world.uplink(&mut client.dice);
@@ -73,7 +79,7 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
     for (view, received) in VIEWS.iter().zip(&all) {
         sinks::judge(view, received, &client.timeline, view.name == STOPPED);
         let netted = saved.iter().find(|epoch| view.name == STOPPED && received.lacks(**epoch));
-        assert_eq!(netted, None, "an epoch that was saved of {STOPPED} has not been sent");
+        assert_eq!(netted, None, "an epoch that was saved or shown of {STOPPED} has not been sent");
     }
 }
 

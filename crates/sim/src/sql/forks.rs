@@ -183,7 +183,7 @@ impl Client<'_> {
         (id, self.catalog.replicas(id).into_owned())
     }
 
-    fn is_built(&mut self, view: &View) -> bool {
+    pub(super) fn is_built(&mut self, view: &View) -> bool {
         let sealed = self.world.uplink(&mut self.dice).cluster().at_or_before(self.acknowledged).unwrap_or_default();
         self.replicas_of(view).1.iter().all(|replica| replica.since <= sealed.ready_in(&replica.team))
     }

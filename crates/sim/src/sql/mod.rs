@@ -305,6 +305,11 @@ impl Client<'_> {
 
     /// Whether the view could be read. It must be right if it could.
     async fn check(&mut self, view: &View) -> bool {
+        self.show(view).await.is_some()
+    }
+
+    /// As [`Self::check`], and gives the epoch that was read.
+    async fn show(&mut self, view: &View) -> Option<Epoch> {
         let Some(Relation::View(id)) = self.catalog.find(view.name) else { panic!("there is no view {}", view.name) };
         let pools = self.catalog.serving_replicas(id).into_iter().map(|replica| replica.team);
         let uplink = self.world.uplink(&mut self.dice).among(pools);
@@ -317,18 +322,18 @@ impl Client<'_> {
             while let Some(pages) = contents.next().await? {
                 all.extend(pages.iter().flat_map(|page| Changes::read(page)));
             }
-            Ok(all.consolidate())
+            Ok((newest.epoch, all.consolidate()))
         };
         match timeout(PATIENCE, read).await {
-            Ok(Ok(rows)) => {
+            Ok(Ok((epoch, rows))) => {
                 let encode = |row: Vec<i64>| codec.encode_values(&row.into_iter().map(Value::Int).collect::<Vec<_>>());
                 let expected: Vec<_> = (view.answer)(&self.tables).into_iter().map(encode).collect();
                 let expected = Changes::net(expected.iter().map(|row| (&row[..], 1)));
                 assert!(rows == expected, "wrong contents of {} after batch {}", view.name, self.batches);
-                true
+                Some(epoch)
             }
-            Err(_) | Ok(Err(Unread::TooOld)) => false,
-            Ok(Err(Unread::Failed(_))) if self.expects_stops => false,
+            Err(_) | Ok(Err(Unread::TooOld)) => None,
+            Ok(Err(Unread::Failed(_))) if self.expects_stops => None,
             Ok(Err(unread)) => panic!("{} can't be read: {unread:?}", view.name),
         }
     }

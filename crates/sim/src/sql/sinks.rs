@@ -1,6 +1,6 @@
 //! Reads sinks' backlogs in tiny pages, through any gateway and with long pauses, while their views fail and heal, and are
 //! either stopped and resumed, or replaced while teams split and merge. What was read must add up to each view's answer at
-//! every single epoch.
+//! every single epoch, and no epoch that a query has shown may be netted.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_delivery::sink_backlog::Backlogs;
 use freshet_plan::{Relation, Sink, Type, Value};
 use freshet_protocol::Epoch;
-use freshet_protocol::backlog::Gap;
+use freshet_protocol::backlog::{Gap, GapCause};
 use freshet_rows::{Changes, Codec};
 use futures::FutureExt;
 use futures::future::{join, join_all};
@@ -70,12 +70,16 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
         client.define(&format!("CREATE TABLE calls (port BIGINT, fee BIGINT); {}", views.join(";"))).await;
     }
     let (sinks, last, are_read) = (client.catalog.sinks.by_name.clone(), Cell::new(None), Cell::new(false));
+    let mut shown = Vec::new();
     let change = async {
         while world.is_stormy() {
             client.write().await;
-            let view = client.catalog.find(client.dice.pick(&views).name);
-            match (client.dice.within(0..30), view) {
+            let view = client.dice.pick(&views);
+            match (client.dice.within(0..30), client.catalog.find(view.name)) {
                 (0, Some(Relation::View(id))) if has_stops => {
+                    if !is_in_error(view, &client.tables) {
+                        shown.extend(client.show(view).await.map(|epoch| (view.name, epoch)));
+                    }
                     world.recorder.history().doomed = Some((Default::default(), id))
                 }
                 (1, _) if has_stops => _ = client.resume().await,
@@ -102,6 +106,8 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
     let ((), all) = join(change, readers.inspect(|_| are_read.set(true))).await;
     for (view, received) in views.iter().zip(&all) {
         judge(view, received, &client.timeline, has_stops);
+        let netted = shown.iter().find(|(name, epoch)| *name == view.name && received.lacks(*epoch));
+        assert_eq!(netted, None, "an epoch that a query has shown has not been sent");
     }
     all.iter().map(|received| received.changes.len()).sum()
 }
@@ -182,6 +188,13 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
         if received.lacks(epoch) {
             assert!(!received.changes.contains_key(&epoch), "{name} was sent at epoch {epoch}, which is in a gap");
             assert!(has_stops || !has_begun || is_in_error(view, tables), "{name} has a needless gap at epoch {epoch}");
+            // A sink goes by the cause to name a gap, and to wait before it.
+            let causes = Vec::from_iter(received.gaps.values().filter(|gap| gap.contains(epoch)).map(|gap| gap.cause));
+            assert!(!has_begun || !causes.contains(&GapCause::Incomplete), "{name} nets epoch {epoch} in silence");
+            assert!(
+                !has_begun || is_in_error(view, tables) || causes != [GapCause::Error],
+                "{name} hides a stop at epoch {epoch}"
+            );
             continue;
         }
         assert!(!is_in_error(view, tables), "{name} was sent at epoch {epoch}, where it is in error");

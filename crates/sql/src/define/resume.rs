@@ -79,7 +79,7 @@ impl Definer<'_> {
         self.stops.stuck.contains(&view) && self.catalog.serving_replicas(view).iter().all(|it| it.team.is_fork())
     }
 
-    fn is_stopped_in(&self, view: ViewId, pool: &str) -> bool {
+    pub(super) fn is_stopped_in(&self, view: ViewId, pool: &str) -> bool {
         self.stops.views.get(&view).is_some_and(|pools| pools.contains_key(pool))
     }
 

@@ -75,7 +75,7 @@ impl Definer<'_> {
         };
         let start = if sink_options::has_snapshot(&options) { SinkStart::Snapshot } else { SinkStart::Now };
         let run = Ok(self.new_run(&mut views, start));
-        Ok(Sink { views, pool, options, settings, is_paused: false, run })
+        Ok(Sink { views, pool, options, settings, is_paused: false, run, nettings: Default::default() })
     }
 
     fn new_run(&mut self, views: &mut [SinkView], start: SinkStart) -> SinkRun {
@@ -101,6 +101,7 @@ impl Definer<'_> {
                 return Err(refused(message).hint("RESUME FROM NOW sends only the changes that are yet to come."));
             }
         }
+        sink.nettings.named.clear();
         Ok(Sink { is_paused: false, ..sink })
     }
 
@@ -177,6 +178,19 @@ impl Definer<'_> {
             }
         }
         self.catalog.sinks.by_name = sinks;
+        self.check_new_runs_miss_nothing()
+    }
+
+    /// A stopped view's rows are not known, so a sink could not tell which of them have come after its statement.
+    fn check_new_runs_miss_nothing(&self) -> Result<()> {
+        for sink in self.catalog.sinks.beginning_without_snapshot(self.catalog.version) {
+            let is_stopped = |it: &&SinkView| self.is_stopped(it.view) || self.is_stopped_in(it.view, &sink.pool);
+            if let Some(SinkView { name, .. }) = sink.views.iter().find(is_stopped) {
+                return Err(Condition::NOT_IN_PREREQUISITE_STATE
+                    .error(format!("\"{name}\" is stopped, so a sink can't tell which of its changes are yet to come"))
+                    .hint(format!("First send ALTER MATERIALIZED VIEW {name} RESUME.")));
+            }
+        }
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Applies a request that replaces materialized views in two versions of the catalog, so that readers are never without
-//! them. A request that moves a view beside other statements takes the same way, since the move may fail.
+//! them. A request that moves a view beside other statements takes the same way, since the move may fail. So does one that
+//! gives a new view to a sink without a snapshot, which could not tell the backfill from the request's own writes.
 //!
 //! The first version only *stages* the request's new tables and views beside the old ones; see [`PendingSwap`]. Once
 //! they are backfilled, the second version applies the whole request, which gives them their names and removes the old
@@ -52,7 +53,7 @@ pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &S
 }
 
 fn apply_or_stage(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
-    let may_replace = statements.iter().any(|statement| !statement.only_creates() && !is_drop(statement));
+    let may_replace = statements.iter().any(|it| !it.only_creates() && !is_drop(it) || it.tag() == "CREATE SINK");
     let before = may_replace.then(|| catalog.clone());
     let mut definer = Definer::new(catalog);
     definer.stops = stops.clone();
@@ -62,7 +63,9 @@ fn apply_or_stage(catalog: &mut Catalog, statements: &[Statement], stops: &Stops
         let moves = moves(&before, catalog, &placed);
         let may_fail_alone = statements.len() > 1
             && moves.values().any(|StagedMove { from, to }| !assigned_pools(from).is_subset(&assigned_pools(to)));
-        if may_fail_alone || successors.iter().any(|view| catalog.views.contains_key(view)) {
+        let for_sinks = catalog.sinks.beginning_without_snapshot(catalog.version).flat_map(|sink| &sink.views);
+        let sink_awaits_view = for_sinks.map(|it| it.view.0).max() >= Some(before.next_id);
+        if may_fail_alone || sink_awaits_view || successors.iter().any(|view| catalog.views.contains_key(view)) {
             let is_moving = moves.keys().any(|view| before.pools.moves.contains_key(view));
             Condition::SWAP_PENDING.unless(!is_moving, "another request is moving the view")?;
             let pending = PendingSwap {
@@ -240,6 +243,7 @@ pub fn swap_request(catalog: &mut Catalog, request: CatalogVersion) -> Result<()
     if catalog.next_id != before.next_id || !changed(&before, catalog).all(|it| pending.changed.contains(&it)) {
         return Err(overtaken());
     }
+    catalog.sinks.halt_foreign_runs(&before.sinks, pending.version);
     adopt(catalog, tables, views, &pending)
 }
 

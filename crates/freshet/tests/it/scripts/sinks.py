@@ -292,6 +292,8 @@ def stopped_in_forks():
             assert not waits_for_max_lag or cluster.stop_spinners("alerts")
             send(cluster, "ALTER MATERIALIZED VIEW alerts RESUME")
             equal(sorted(taken(receiver, "s"), key=str), sorted(events[2:], key=str))
+            comes_to(cluster, "s", "running", "was stopped at the epochs")
+            cluster.run("ALTER SINK s RESUME")
 
 
 def postgres():

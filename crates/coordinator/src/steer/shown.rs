@@ -1,0 +1,92 @@
+//! Decides from which epoch a stop holds in a team that has sinks' backlogs.
+//!
+//! Screens show an epoch as soon as it is computed, but a stop begins a generation from the last checkpoint. A sink is due
+//! the epochs in between. So the replay computes its views once more, up to the first epoch that no screen can have shown.
+
+use std::time::Duration;
+
+use freshet_protocol::backlog::OwedToSinks;
+use freshet_protocol::control::{Fault, Progress};
+use freshet_protocol::{Epoch, Generation, ViewId};
+use tokio::time::Instant;
+
+use super::Roster;
+use crate::log::{Members, ReplicaLedger};
+
+/// Members that have been in one epoch for this long are taken to show no later one before a stop reaches them.
+const STANDSTILL_MIN: Duration = Duration::from_secs(1);
+/// A stopped view gets this long for an epoch that is not known to have finished before.
+const UNPROVEN_EPOCH_MAX: Duration = Duration::from_secs(5);
+
+/// What the leader knows of the epochs that screens may have had of one team's views.
+#[derive(Default)]
+pub struct Shown {
+    /// The newest that is known to have finished: in any generation, in either twin, or in the team that a fork came from.
+    pub upto: Epoch,
+    /// The newest that may have, although no report has said so yet.
+    at_most: Epoch,
+    /// The first that this generation has not finished, or has halted in.
+    pub unfinished: Epoch,
+    /// Since when all members have been working on that one.
+    working: Option<(Generation, Epoch, Instant)>,
+}
+
+impl Shown {
+    pub fn observe(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger, computed: Epoch, sent: Epoch) {
+        let members = ledger.members;
+        let has_halted = |it: &&Progress| it.fault.as_ref().is_some_and(Fault::has_halted_the_engine);
+        let halted = roster.progress(members).flatten().filter(has_halted).filter_map(|it| it.done).min();
+        self.upto = self.upto.max(computed);
+        self.unfinished = halted.unwrap_or_default().clamp(computed, ledger.sealed().epoch).next();
+        let is_alive = |worker| roster.process(worker).is_some_and(|known| roster.is_alive(now, known));
+        let are_heard = !members.workers.is_empty()
+            && members.workers.iter().all(is_alive)
+            && roster.progress(members).all(|it| it.is_some_and(|it| it.done.is_some()));
+        let before =
+            self.working.filter(|(generation, epoch, _)| (*generation, *epoch) == (members.generation, computed));
+        self.working = (are_heard && sent > computed).then(|| before.unwrap_or((members.generation, computed, now)));
+        self.at_most = match are_heard {
+            _ if halted.is_some() || self.standstill(now) >= STANDSTILL_MIN => Epoch(self.unfinished.0 - 1),
+            true => sent,
+            false => ledger.sealed().epoch,
+        };
+    }
+
+    fn standstill(&self, now: Instant) -> Duration {
+        self.working.map_or(Duration::ZERO, |(.., since)| now - since)
+    }
+
+    /// The epoch from which a new stop is to hold.
+    pub fn first_unshown(&self) -> Epoch {
+        self.upto.max(self.at_most).next()
+    }
+
+    /// The first epoch that is not known to have finished. It may be in the way of `unfinished`, since epochs overlap.
+    fn first_unproven(&self) -> Epoch {
+        self.unfinished.max(self.upto.next())
+    }
+
+    /// If the members are stuck: an epoch that stopped views are no longer to be computed for.
+    pub fn hopeless_epoch(&self, now: Instant) -> Option<Epoch> {
+        (self.standstill(now) > UNPROVEN_EPOCH_MAX).then(|| self.first_unproven())
+    }
+
+    /// Puts off these stops of a new generation. One that is repeated has been in the way of the replay, and comes sooner.
+    pub fn defer(&self, stopped: &[ViewId], members: &mut Members, ledger: &ReplicaLedger) {
+        let before = ledger.members;
+        for &id in stopped {
+            let is_repeated = before.has_stopped(id) || before.stopped_tables.iter().any(|stop| stop.table.0 == id.0);
+            let from = match is_repeated {
+                true => {
+                    [self.first_unproven(), self.unfinished].into_iter().find(|it| before.stopped_since.spares(id, *it))
+                }
+                false => (ledger.owed_to_sinks() != OwedToSinks::Nothing).then(|| self.first_unshown()),
+            };
+            match from {
+                Some(from) => members.stopped_since.defer(id, ledger.onset(from)),
+                None if is_repeated => members.stopped_since.hold_throughout(id),
+                None => {}
+            }
+        }
+    }
+}

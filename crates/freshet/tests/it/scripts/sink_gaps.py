@@ -1,0 +1,271 @@
+"""Checks that a sink sends whatever a screen has shown, and names the epochs that it nets. Usage: sink_gaps.py BINARY CHECK"""
+
+import contextlib
+import subprocess
+import sys
+
+sys.dont_write_bytecode = True
+from sinks import cluster_with, comes_to, equal, refused, send, taken, write  # noqa: E402
+
+# isort: split
+import rig  # noqa: E402
+from destinations import Receiver, have_sent, postgres_options, show_sinks  # noqa: E402
+from rig import until  # noqa: E402
+from screens import Screen, named_epochs  # noqa: E402
+from sources import Postgres  # noqa: E402
+
+# A row with a large n takes minutes.
+COSTLY = "SELECT id, n FROM t WHERE length(translate(repeat('a', n), repeat('b', n), '')) = n"
+SPIN = "INSERT INTO t SELECT generate_series(100, 400), 300000"
+FAILING = "SELECT id, n FROM t WHERE 12 / n > 1"
+
+
+class Scene:
+    """The view `alerts` has a screen, and the sink `s` to a webhook."""
+
+    def __init__(self, cluster, receiver, screen):
+        self.cluster, self.receiver, self.screen = cluster, receiver, screen
+
+    def come_and_go(self, *keys):
+        for key in keys:
+            for statement in (f"INSERT INTO t VALUES ({key}, 1)", f"DELETE FROM t WHERE id = {key}"):
+                write(self.cluster, statement)
+                self.screen.look()
+
+    def spin(self):
+        self.come_and_go(1, 2, 3)
+        write(self.cluster, SPIN)
+        assert until(lambda: any(fork["lag_ms"] > 2000 for fork in self.cluster.status().get("forks", [])), 90)
+
+    def judge(self):
+        self.come_and_go(99)
+        assert have_sent(self.cluster, within=180), show_sinks(self.cluster)
+        events = [event["data"] for event in dict(self.receiver.accepted("s")).values()]
+        sides = [("before", -1), ("after", 1)]
+        changes = [(it["epoch"], tuple(it[side].values()), count) for it in events for side, count in sides if it[side]]
+        equal(self.screen.misses(changes, self.cluster.acknowledged), [])
+
+    def judge_after_stop(self):
+        """The sink goes on by itself, and names the epochs of the stop until it is told that they are known."""
+        self.judge()
+        comes_to(self.cluster, "s", "running", "was stopped")
+        [(view, first, last)] = named_epochs(self.cluster, "s")
+        assert view == "alerts" and min(self.screen.shown) < first <= last < max(self.screen.shown)
+        assert f"{first} to {last}" in str(self.cluster.status()["problems"])
+        self.cluster.run("ALTER SINK s RESUME")
+        assert until(lambda: show_sinks(self.cluster)["s"]["problem"] is None, 60), show_sinks(self.cluster)
+
+
+@contextlib.contextmanager
+def scene_of(query, pool="default", before="", **how):
+    with Receiver() as receiver, cluster_with(receiver.secret, **how) as cluster:
+        if pool != "default":
+            cluster.add("worker", "a1", "--pool", pool)
+            assert cluster.settles(60)
+        cluster.run(f"{before}; CREATE MATERIALIZED VIEW alerts WITH (pool = '{pool}') AS {query}")
+        send(cluster, f"CREATE SINK s FROM alerts WITH ({receiver.options('s')})")
+        with Screen(cluster, "alerts") as screen:
+            yield Scene(cluster, receiver, screen), cluster
+
+
+def stop_drops_events_that_readers_saw():
+    with scene_of("SELECT id, n FROM costly", before=f"CREATE MATERIALIZED VIEW costly AS {COSTLY}") as (scene, cluster):
+        scene.spin()
+        assert cluster.stop_spinners("costly", "alerts")
+        comes_to(cluster, "s", "waiting", "can't be sent from epoch")
+        refused(cluster, "ALTER SINK s RESUME FROM NOW", "55000", "is stopped")
+        refused(cluster, f"CREATE SINK late FROM alerts WITH ({scene.receiver.options('late')}, snapshot = false)", "55000", "is stopped")
+        write(cluster, "DELETE FROM t")
+        cluster.run("ALTER MATERIALIZED VIEW costly RESUME")
+        scene.judge_after_stop()
+
+
+def resume_in_fork_drops_shown_alerts():
+    with scene_of(COSTLY) as (scene, cluster):
+        scene.spin()
+        write(cluster, "DELETE FROM t")
+        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
+        scene.judge_after_stop()
+
+
+def replacing_spinner_drops_shown_alerts():
+    with scene_of(COSTLY) as (scene, cluster):
+        scene.spin()
+        cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE id <= 100")
+        cluster.run("ALTER POOL default SET (max_lag = '1 second')")
+        assert have_sent(cluster, within=180), show_sinks(cluster)
+        cluster.run("ALTER POOL default SET (max_lag = '1 hour')")
+        scene.judge_after_stop()
+
+
+def fault_drops_shown_alerts():
+    """A join that makes more rows than can be counted is stopped in the first team, without a fork."""
+    joins = " ".join(f"JOIN u u{n} USING (k)" for n in range(7))
+    query = f"SELECT id, n FROM t, (SELECT count(*) AS pairs FROM u {joins}) counted WHERE pairs >= 0"
+    with scene_of(query, before="CREATE TABLE u (k INT)") as (scene, cluster):
+        scene.come_and_go(1, 2, 3)
+        write(cluster, "INSERT INTO u SELECT 1 FROM generate_series(1, 1000)")
+        assert until(lambda: cluster.status().get("stopped_views") == ["alerts"], 90), cluster.status()
+        cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t")
+        scene.judge_after_stop()
+
+
+def stopped_table_drops_shown_alerts():
+    settings = {"CACHE_SIZE": "32MiB", "VIEW_CPU_LIMIT": "1h", "UNDIVIDED": "true"}
+    table = "DROP TABLE t CASCADE; CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT)"
+    how = {"workers": 1, "environment": {f"FRESHET_{name}": value for name, value in settings.items()}}
+    with scene_of("SELECT id, n FROM t WHERE id <= 100", before=table, **how) as (scene, cluster):
+        cluster.commands["w1"][cluster.commands["w1"].index("1GiB")] = "32MiB"
+        cluster.restart("w1")
+        assert cluster.settles(60)
+        batch = b"id,n,x,y\n" + b"".join(b"%d,7,1,1\n" % (100 + key) for key in range(5000)) * 1000
+        sender, kept = rig.spawn(lambda: cluster.ask("POST", "/v1/tables/t/rows", batch, "text/csv", timeout=300)), 0
+        while sender.is_alive():
+            kept += cluster.sql(f"INSERT INTO t VALUES ({-1 - kept}, 1)", timeout=300)[0] == 200
+        assert until(lambda: "alerts" in cluster.status().get("stopped_views", []), 180), cluster.status()
+        cluster.restart()
+        assert cluster.settles(90)
+        cluster.run("ALTER TABLE t RESUME", timeout=300)
+        equal(cluster.run("SELECT count(*) FROM t"), [[5000 + kept]])
+        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
+        scene.judge_after_stop()
+
+
+def pool_outage_discards_saved_backlog():
+    with scene_of("SELECT id, n FROM t", pool="adhoc", workers=1) as (scene, cluster):
+        cluster.run("ALTER SINK s PAUSE")
+        scene.come_and_go(1, 2, 3)
+        cluster.kill("a1")
+        cluster.run("ALTER POOL adhoc SET (max_lag = '1 second')")
+        write(cluster, "INSERT INTO t VALUES (50, 1)")
+        assert until(lambda: cluster.status().get("stopped_views") == ["alerts"], 90), cluster.status()
+        cluster.run("ALTER POOL adhoc SET (max_lag = '1 hour'); ALTER SINK s RESUME")
+        cluster.restart()
+        assert cluster.settles(90)
+        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
+        scene.judge_after_stop()
+
+
+def dead_pool_suspends_max_backlog():
+    """The sink has sent all that it knows of, but the log is kept for the changes that the pool has yet to compute."""
+    with scene_of("SELECT id, n FROM t", pool="adhoc", workers=1) as (_, cluster):
+        cluster.kill("a1")
+        write(cluster, "INSERT INTO t VALUES (1, 1)")
+        cluster.run("ALTER SINK s SET (max_backlog = '2 seconds')")
+        comes_to(cluster, "s", "stopped", "max_backlog")
+
+
+def error_drops_other_keys_alerts():
+    with scene_of(FAILING) as (scene, cluster):
+        send(cluster, f"CREATE SINK adds FROM alerts WITH ({scene.receiver.options('adds')}, emit = 'inserts')")
+        # The net change has all the events of this error.
+        send(cluster, "INSERT INTO t VALUES (0, 0)", "INSERT INTO t VALUES (1, 1)", "DELETE FROM t WHERE id = 0")
+        equal([named_epochs(cluster, sink) for sink in ("s", "adds")], [[], []])
+
+        cluster.run("ALTER SINK s PAUSE; ALTER SINK adds PAUSE")
+        scene.come_and_go(2)
+        epochs = []
+        for statement in ["INSERT INTO t VALUES (0, 0)", "INSERT INTO t VALUES (3, 1), (4, 1)", "DELETE FROM t WHERE id = 3", "DELETE FROM t WHERE id = 0"]:
+            epochs.append(cluster.sql(statement)[1]["epoch"])
+        cluster.run("ALTER SINK s RESUME; ALTER SINK adds RESUME")
+        for is_restarted in (False, True):
+            if is_restarted:
+                cluster.restart("g1")
+                assert cluster.settles(60)
+            for sink in ("s", "adds"):
+                comes_to(cluster, sink, "waiting", "events may be missing")
+                equal(named_epochs(cluster, sink), [("alerts", epochs[0], epochs[-1] - 1)])
+        equal(taken(scene.receiver, "adds"), [(None, (1, 1)), (None, (2, 1))])
+        send(cluster, "ALTER SINK s RESUME; ALTER SINK adds RESUME")
+        equal(taken(scene.receiver, "adds"), [(None, (4, 1))])
+        scene.judge()
+
+
+def other_views_trouble_loses_inserts():
+    with Postgres() as server, cluster_with() as cluster:
+        send(cluster, f"""CREATE TABLE u (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW sound AS SELECT id FROM u;
+            CREATE MATERIALIZED VIEW failing AS SELECT id, 12 / n AS share FROM t; CREATE MATERIALIZED VIEW costly AS {COSTLY};
+            CREATE SINK s FROM failing, sound, costly WITH ({postgres_options(server)}, emit = 'inserts')""")
+
+        def come_and_go(keys):
+            for key in keys:
+                write(cluster, f"INSERT INTO u VALUES ({key})")
+                write(cluster, "DELETE FROM u")
+
+        cluster.run("INSERT INTO t VALUES (0, 0)")
+        come_and_go([1, 2, 3])
+        send(cluster, "DELETE FROM t")
+        write(cluster, SPIN)
+        assert until(cluster.forked, 90) and cluster.stop_spinners("costly")
+        come_and_go([4, 5, 6])
+        write(cluster, "DELETE FROM t")
+        send(cluster, "ALTER MATERIALIZED VIEW costly RESUME")
+        equal(server.sql("SELECT string_agg(id::text, '' ORDER BY id) FROM sound"), "123456")
+        comes_to(cluster, "s", "running", "was stopped")
+        equal([view for view, *_ in named_epochs(cluster, "s")], ["failing", "costly"])
+
+
+def sink_without_snapshot_skips_its_request():
+    with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
+        cluster.run("INSERT INTO t VALUES (1, 1), (2, 2)")
+        create = "CREATE MATERIALIZED VIEW w AS SELECT id, n FROM t"
+        send(cluster, f"{create}; CREATE SINK s FROM w WITH ({receiver.options('s')}, snapshot = false); INSERT INTO t VALUES (1, 3)")
+        equal(taken(receiver, "s"), [((1, 1), (1, 3))])
+        send(cluster, f"BEGIN; DROP MATERIALIZED VIEW w; {create}; ALTER SINK s RESUME FROM NOW; DELETE FROM t WHERE id = 2; COMMIT")
+        equal(taken(receiver, "s"), [((2, 2), None)])
+        send(cluster, f"""CREATE TABLE u (n INT); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM u;
+            CREATE SINK totals FROM total WITH ({receiver.options('totals')}, snapshot = false); INSERT INTO u VALUES (1)""")
+        equal(taken(receiver, "totals"), [((0,), (1,))])
+
+
+def sink_misses_first_epoch_of_new_view():
+    with scene_of("SELECT id, n FROM t") as (scene, cluster):
+        cluster.run("INSERT INTO t SELECT n, n FROM generate_series(1, 20) n")
+        for turn in range(1, 7):
+            query = f"SELECT id, n + {turn} AS n FROM t" if turn % 3 else f"SELECT id, max(n) + {turn} AS n FROM t GROUP BY id"
+            away = "DROP MATERIALIZED VIEW alerts" if turn % 2 else f"ALTER MATERIALIZED VIEW alerts RENAME TO former{turn}"
+            status, reply = cluster.sql(f"{away}; CREATE MATERIALIZED VIEW alerts AS {query}; INSERT INTO t VALUES ({turn}, 0)")
+            assert status == 200, reply
+            scene.screen.look()
+            scene.screen.shown[reply["epoch"]] = scene.screen.shown[cluster.acknowledged]
+        scene.judge()
+        equal(named_epochs(cluster, "s"), [])
+
+
+def resume_of_sink_is_undone():
+    """The backup has a request whose backfill never ends."""
+    with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
+        send(cluster, f"""CREATE TABLE u (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW sound AS SELECT id FROM u;
+            CREATE SINK s FROM sound WITH ({receiver.options('s')})""", SPIN)
+        rig.spawn(lambda: cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v AS {COSTLY}"))
+        assert until(cluster.forked, 90)
+        backup, store = str(cluster.folder / "backup"), str(cluster.folder / "restored")
+        for command in (["backup", "--store", cluster.store, "--to", backup], ["restore", "--from", backup, "--store", store]):
+            subprocess.run([rig.options.bin, *command], check=True, capture_output=True)
+        for command in cluster.commands.values():
+            command[2] = store
+        cluster.restart()
+        assert cluster.settles(90)
+        send(cluster, "ALTER SINK s RESUME FROM NOW", "INSERT INTO u VALUES (1)")
+        equal(taken(receiver, "s"), [(None, (1,))])
+
+
+def sink_statement_multiplies_forks():
+    with scene_of(COSTLY) as (scene, cluster):
+        scene.spin()
+        [fork] = cluster.status()["forks"]
+        replies = []
+        rig.spawn(lambda: replies.append(cluster.sql("ALTER SINK s RESUME FROM NOW", timeout=300)))
+
+        def has_waited():
+            forks = cluster.status().get("forks", [fork])
+            equal([it["team"] for it in forks], [fork["team"]])
+            return forks[0]["lag_ms"] > fork["lag_ms"] + 5000
+
+        assert until(has_waited, 90) and cluster.stop_spinners("alerts")
+        assert until(lambda: replies, 90)
+        equal(replies[0][0], 400)
+
+
+rig.options.bin = sys.argv[1]
+globals()[sys.argv[2]]()

@@ -1,0 +1,31 @@
+//! A sink sends whatever a screen has shown, and names the epochs that it nets. The checks are in `scripts/sink_gaps.py`.
+
+use std::process::Command;
+
+use crate::support::{BINARY, in_repository, succeeds};
+
+macro_rules! checks {
+    ($($name:ident,)*) => {$(
+        #[test]
+        fn $name() {
+            let script = in_repository("crates/freshet/tests/it/scripts/sink_gaps.py");
+            succeeds(Command::new("python3").arg(script).args([BINARY, stringify!($name)]));
+        }
+    )*};
+}
+
+checks! {
+    stop_drops_events_that_readers_saw,
+    resume_in_fork_drops_shown_alerts,
+    replacing_spinner_drops_shown_alerts,
+    fault_drops_shown_alerts,
+    stopped_table_drops_shown_alerts,
+    pool_outage_discards_saved_backlog,
+    dead_pool_suspends_max_backlog,
+    error_drops_other_keys_alerts,
+    other_views_trouble_loses_inserts,
+    sink_without_snapshot_skips_its_request,
+    sink_misses_first_epoch_of_new_view,
+    resume_of_sink_is_undone,
+    sink_statement_multiplies_forks,
+}

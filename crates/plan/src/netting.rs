@@ -1,0 +1,87 @@
+//! The record of the epochs for which a sink of events has only a net change.
+
+use freshet_protocol::backlog::GapCause;
+use freshet_protocol::{Epoch, PublicEpoch};
+use serde::{Deserialize, Serialize};
+
+/// Beyond so many, a view's later gaps extend its last one.
+const NAMED_MAX: usize = 16;
+
+/// Of one run of a sink.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Nettings {
+    /// They are listed as a problem until `ALTER SINK .. RESUME` accepts them.
+    pub named: Vec<Netting>,
+    /// No gap that ends by this epoch is named again.
+    judged: Epoch,
+}
+
+/// Epochs at which a view had no answer, and whose events may therefore be missing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Netting {
+    pub view: String,
+    pub first: Epoch,
+    pub last: Epoch,
+    pub cause: GapCause,
+    /// Whether the sink waits before them until they are accepted.
+    pub holds_sink: bool,
+}
+
+impl Nettings {
+    /// Takes all that were found up to an epoch, and tells whether any is new.
+    pub fn add(&mut self, found: &[Netting], upto: Epoch) -> bool {
+        let judged = self.judged;
+        for new in found.iter().filter(|netting| netting.last >= judged) {
+            let is_full = self.named.len() >= NAMED_MAX;
+            match self.named.iter_mut().rfind(|old| is_full && old.view == new.view) {
+                Some(old) => {
+                    (old.last, old.cause) = (new.last, old.cause.and(new.cause));
+                    old.holds_sink |= new.holds_sink;
+                }
+                None => self.named.push(new.clone()),
+            }
+            self.judged = upto;
+        }
+        self.judged != judged
+    }
+
+    pub fn describe(&self, public: impl Fn(Epoch) -> PublicEpoch) -> String {
+        let describe = |Netting { view, first, last, cause, .. }: &Netting| {
+            let state = match cause {
+                GapCause::Stop => "was stopped",
+                GapCause::Error => "was in error",
+                GapCause::Incomplete | GapCause::Mixed => "was in error or stopped",
+            };
+            format!("\"{view}\" {state} at the epochs {} to {}", public(*first), public(*last))
+        };
+        Vec::from_iter(self.named.iter().map(describe)).join(", and ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stop(first: u64, last: u64) -> Netting {
+        Netting { view: "v".into(), first: Epoch(first), last: Epoch(last), cause: GapCause::Stop, holds_sink: false }
+    }
+
+    #[test]
+    fn an_accepted_gap_is_not_named_again_by_another_gateway() {
+        let mut nettings = Nettings::default();
+        assert!(nettings.add(&[stop(3, 9)], Epoch(10)));
+        nettings.named.clear();
+        assert!(!nettings.add(&[stop(3, 9)], Epoch(11)));
+        assert!(nettings.add(&[stop(3, 9), stop(11, 11)], Epoch(12)));
+        assert_eq!(nettings.named, [stop(11, 11)]);
+    }
+
+    #[test]
+    fn many_gaps_are_all_covered_by_a_bounded_list() {
+        let mut nettings = Nettings::default();
+        for first in (10..1000).step_by(10) {
+            nettings.add(&[Netting { holds_sink: first == 500, ..stop(first, first + 1) }], Epoch(first + 2));
+        }
+        assert_eq!(nettings.named[NAMED_MAX - 1..], [Netting { holds_sink: true, ..stop(160, 991) }]);
+    }
+}
