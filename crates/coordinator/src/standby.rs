@@ -131,6 +131,7 @@ async fn follow(
         } else if log.follow(ledger).await? {
             (grown, is_vacant, memory.has_seen_growth) = (Instant::now(), false, true);
         }
+        log.store.move_bookmark(ledger.next_entry);
         if ledger.sealed().epoch > sealed {
             memory.time = Some(Reading { time: ledger.sealed().time, at: grown });
         }

@@ -291,6 +291,8 @@ impl Cluster {
             }
             let holders = status.workers.iter().filter(|worker| worker.vnodes > 0 && worker.state == "active");
             let mut holders: Vec<_> = holders.map(|worker| worker.name.clone()).collect();
+            // Others may have started workers on the same store.
+            holders.retain(|name| self.nodes.contains_key(name));
             holders.sort();
             let has_worker =
                 |pool: &str| status.workers.iter().any(|worker| worker.pool == pool && worker.state != "down");

@@ -8,6 +8,7 @@ use std::fs::{DirBuilder, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -24,7 +25,9 @@ const OPEN_WAIT_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Bookmark {
     /// What the file said when this process started.
     found: u64,
-    updates: SyncSender<u64>,
+    /// What the file is to say. It only grows.
+    newest: Arc<AtomicU64>,
+    updates: SyncSender<()>,
     /// Why the file could not be opened, or the last write failed.
     trouble: Arc<Mutex<Option<String>>>,
 }
@@ -58,7 +61,9 @@ impl Store {
     pub async fn keep_bookmark_in(&self, folder: impl FnOnce() -> PathBuf + Send + 'static) {
         // The checksum covers this name, so another cluster's file counts as damaged.
         let name = self.stored_name(BOOKMARK);
-        let ((report, found), (updates, updated)) = (oneshot::channel(), sync_channel::<u64>(1));
+        let ((report, found), (updates, updated)) = (oneshot::channel(), sync_channel(1));
+        let newest = Arc::new(AtomicU64::new(0));
+        let shared_newest = Arc::clone(&newest);
         let trouble = Arc::new(Mutex::new(Some("its disk does not answer".to_owned())));
         let shared_trouble = Arc::clone(&trouble);
         std::thread::spawn(move || {
@@ -76,13 +81,15 @@ impl Store {
                 _ = file.set_len(0);
             }
             note(None);
-            _ = report.send(entries.map_or(0, u64::from_le_bytes));
-            for entries in updated {
+            let found = entries.map_or(0, u64::from_le_bytes);
+            _ = report.send(found);
+            for () in updated {
+                let entries = shared_newest.load(SeqCst).max(found);
                 note(file.write_all_at(&Block::plain(&[entries.to_le_bytes()]).place(&name, 0), 0).err());
             }
         });
         let found = tokio::time::timeout(OPEN_WAIT_MAX, found).await.ok().and_then(Result::ok).unwrap_or(0);
-        _ = self.0.bookmark.set(Bookmark { found, updates, trouble });
+        _ = self.0.bookmark.set(Bookmark { found, newest, updates, trouble });
     }
 
     /// Why the bookmark is not being kept, in words for the operator of the coordinator of this name.
@@ -101,8 +108,10 @@ impl Store {
 
     /// To be called once the log durably has this many entries.
     pub fn move_bookmark(&self, entries: u64) {
-        if let Some(bookmark) = self.0.bookmark.get() {
-            _ = bookmark.updates.try_send(entries);
+        if let Some(bookmark) = self.0.bookmark.get()
+            && bookmark.newest.fetch_max(entries, SeqCst) < entries
+        {
+            _ = bookmark.updates.try_send(());
         }
     }
 }

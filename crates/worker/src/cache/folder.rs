@@ -147,12 +147,15 @@ fn entries_named(directory: &Path, is_wanted: fn(&str) -> bool) -> impl Iterator
 }
 
 /// Removes a cluster's cached files unless a node uses its folder, and then the folder if it holds nothing else.
+/// A coordinator's bookmark stays, since the store can't give it back.
 fn remove_cluster_if_unused(folder: &Path) {
     let Some(_lock) = lock_alone(folder) else { return };
-    for path in entries_named(folder, |name| is_file_name(name) || name == BOOKMARK) {
+    for path in entries_named(folder, is_file_name) {
         remove_if_unused(&path);
     }
-    if let Err(error) = fs::remove_dir(folder) {
+    if !folder.join(BOOKMARK).exists()
+        && let Err(error) = fs::remove_dir(folder)
+    {
         tracing::warn!(path = %folder.display(), %error, "can't remove a stopped cluster's cache");
     }
 }
@@ -531,6 +534,7 @@ mod tests {
             root.path().join("cluster-0000000000000009/notes.txt"),
             root.path().join("elsewhere").join(file_name(OBJECT)),
             running.path().join("notes.txt"),
+            root.path().join("cluster-0000000000000008").join(BOOKMARK),
         ];
         for path in foreign.iter().chain([&stopped_file, &running_file]) {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
