@@ -1,7 +1,6 @@
 """Sends views to all four kinds of destination under load, DDL and faults, and checks what each holds. SEED picks the run.
 
-It meets `sink_misses_first_epoch_of_new_view` and `other_views_error_loses_inserts` of sources.py. CONTROL=1 leaves their
-triggers out: views are replaced only by CREATE OR REPLACE or a swap of schemas, and each sink of inserts has one view.
+With CONTROL=1, views are replaced only by CREATE OR REPLACE or a swap of schemas, and each sink of inserts has one view.
 """
 
 import collections
@@ -99,7 +98,14 @@ def destinations_differ_from_views():
             thread.join()
         assert c.settles(60)
         c.run("DELETE FROM t WHERE id = 900"), c.run(steps["resume"]), time.sleep(4), c.run("INSERT INTO d VALUES (99, 1)")
-        if not have_sent(c, 90):
+        # A sink of events waits after an error that may hide rows, until it is told to go on.
+        for _ in range(30):
+            for name, sink in sinks(c).items():
+                if "events may be missing" in (sink["problem"] or ""):
+                    c.run(f"ALTER SINK {name} RESUME")
+            if have_sent(c, 3):
+                break
+        else:
             return True, f"sinks are stuck: {sinks(c)}"
         final = {name: sorted(c.run(f"SELECT k, x FROM prod.{name}")) for name in QUERIES}
         files = {name: [row for path in sorted((c.folder / name).glob("*.parquet")) for row in pyarrow.parquet.read_table(path).to_pylist()] for name in QUERIES}

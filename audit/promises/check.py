@@ -18,6 +18,7 @@ HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
 sys.path += [str(HERE.parent / "cases"), str(HERE.parents[1] / ".tools/python")]
 
+import alerts  # noqa: F401 (it adds its scenario)
 import appearances  # noqa: F401 (it adds its scenarios)
 import deploys  # noqa: F401 (it adds its scenarios)
 import egress  # noqa: F401 (it adds its scenarios)

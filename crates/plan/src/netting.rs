@@ -50,7 +50,8 @@ impl Nettings {
             let state = match cause {
                 GapCause::Stop => "was stopped",
                 GapCause::Error => "was in error",
-                GapCause::Incomplete | GapCause::Mixed => "was in error or stopped",
+                GapCause::Incomplete => "was being built",
+                GapCause::Mixed => "was in error or stopped",
             };
             format!("\"{view}\" {state} at the epochs {} to {}", public(*first), public(*last))
         };

@@ -105,7 +105,7 @@ pub struct Gap {
 /// Why a view had no answer. Backlogs store the position of a variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GapCause {
-    /// It did not have all its rows yet, so it has had no events.
+    /// It did not have all its rows yet.
     Incomplete,
     /// It was stopped. In one team's backlog, it may also have been in another team.
     Stop,

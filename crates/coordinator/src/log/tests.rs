@@ -25,6 +25,7 @@ use crate::Config;
 use crate::leader::Leader;
 use crate::seal::Builder;
 
+mod backlogs;
 mod leases;
 mod merges;
 

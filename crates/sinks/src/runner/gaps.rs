@@ -19,7 +19,10 @@ impl Runner<'_> {
     pub(super) async fn name_gaps(&self, outstanding: &mut Outstanding, judged: &mut Epoch) -> Result<Option<String>> {
         let (gateway, run) = (&self.target.context.gateway, self.target.run);
         let Some(ready) = outstanding.ready.filter(|_| !self.target.sink.settings.is_keyed()) else { return Ok(None) };
-        let precedes_snapshot = |gap: &Gap| gap.start <= outstanding.survey.began && run.start != SinkStart::Now;
+        // The first rows that a view has are its snapshot, whether that is sent or not.
+        let precedes_snapshot = |gap: &Gap| {
+            gap.start <= outstanding.survey.began && (run.start != SinkStart::Now || gap.cause == GapCause::Incomplete)
+        };
         let is_due = |(_, gap): &(usize, Gap)| gap.end.is_some_and(|end| end <= ready) && !precedes_snapshot(gap);
         let gaps = Vec::from_iter(outstanding.gaps().filter(is_due));
         if gaps.is_empty() {
@@ -50,8 +53,7 @@ impl Runner<'_> {
     async fn judge(&self, outstanding: &Outstanding, view: usize, gap: Gap) -> Result<Option<Netting>> {
         let span = Span { after: gap.before(), upto: gap.end.expect("it has ended") };
         let holds_sink = match gap.cause {
-            GapCause::Incomplete => return Ok(None),
-            GapCause::Stop => false,
+            GapCause::Incomplete | GapCause::Stop => false,
             GapCause::Mixed => true,
             GapCause::Error => {
                 let net = self.backlogs.read(view, outstanding, span).tally().await?;

@@ -229,7 +229,6 @@ def sink_misses_first_epoch_of_new_view():
             scene.screen.look()
             scene.screen.shown[reply["epoch"]] = scene.screen.shown[cluster.acknowledged]
         scene.judge()
-        equal(named_epochs(cluster, "s"), [])
 
 
 def resume_of_sink_is_undone():
