@@ -17,7 +17,7 @@ import uuid
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from decimal import Decimal
+from decimal import Decimal, InvalidOperation
 from urllib.error import HTTPError, URLError
 from urllib.parse import quote, urlencode
 from urllib.request import Request, urlopen
@@ -370,15 +370,15 @@ class Live:
                 self._views[name] = (change["columns"], change["key"], {})
             # By identity, the copies of a row. Only a bag, which has no key, has more than one.
             _, key, held = self._views[name]
-            for identity in map(repr, change.get("delete", ())):
+            for identity in map(_identity, change.get("delete", ())):
                 held[identity].pop()
                 if not held[identity]:
                     del held[identity]
             for row in change.get("rows") or change.get("put", ()):
                 if key is None:
-                    held.setdefault(repr(row), []).append(row)
+                    held.setdefault(_identity(row), []).append(row)
                 else:
-                    held[repr([row[column] for column in key])] = [row]
+                    held[_identity([row[column] for column in key])] = [row]
         self.epoch, self.lag_ms = _epoch_after(message, self.epoch), message["lag_ms"]
         self.source_lag_ms, self._heard_at = message.get("source_lag_ms", 0), time.time()
 
@@ -398,6 +398,7 @@ def _as_query(text: str | Query) -> Query:
 
 
 _LONG_NUMBER = re.compile(rb"\d[\d.]{15}|\d[eE][+-]?\d{3}")
+_TOKEN = re.compile(rb'"[^"\\]*(?:\\.[^"\\]*)*"|[\[\]{}]|[^\[\]{}",:\s]+')
 # Stands before a number that passes through `json.dumps` as a string. Nobody who writes a string can guess it.
 _MARK = uuid.uuid4().hex
 _MARKED = re.compile(f'"{_MARK}([^"]*)"')
@@ -406,12 +407,54 @@ _STRING_OR_NOT_FINITE = re.compile(r'("[^"\\]*(?:\\.[^"\\]*)*")|NaN|-?Infinity')
 
 def _loads(text: bytes) -> dict:
     """As `json.loads`, but a number that a float would round becomes a `Decimal`."""
-    return json.loads(text, parse_float=_fraction if _LONG_NUMBER.search(text) else None)
+    numbers = {"parse_float": _fraction, "parse_int": _integer} if _LONG_NUMBER.search(text) else {}
+    try:
+        return json.loads(text, **numbers)
+    except RecursionError:
+        unfinished = [[]]
+        for token in _TOKEN.findall(text):
+            if token in (b"[", b"{"):
+                unfinished.append([])
+                continue
+            value = unfinished.pop() if token in (b"]", b"}") else json.loads(token, **numbers)
+            unfinished[-1].append(dict(zip(value[::2], value[1::2])) if token == b"}" else value)
+        return unfinished[0][0]
 
 
-def _fraction(text: str) -> float | Decimal:
+def _integer(text: str) -> int | Decimal:
+    try:
+        return int(text)
+    except ValueError:  # Python limits their digits.
+        return Decimal(text)
+
+
+def _fraction(text: str) -> float | Decimal | str:
     rounded = float(text)
-    return rounded if repr(rounded) == text or Decimal(repr(rounded)) == Decimal(text) else Decimal(text)
+    try:
+        return rounded if repr(rounded) == text or Decimal(repr(rounded)) == Decimal(text) else Decimal(text)
+    except InvalidOperation:  # No type of Python's has such an exponent.
+        return text
+
+
+def _identity(row: list) -> str:
+    """As `repr`, at any depth."""
+    try:
+        return repr(row)
+    except RecursionError:
+        # A tuple holds punctuation.
+        pieces, rest = [], [row]
+        while rest:
+            value = rest.pop()
+            if not isinstance(value, (list, dict)):
+                pieces.append(value[0] if isinstance(value, tuple) else repr(value))
+                continue
+            is_list = isinstance(value, list)
+            pieces.append("[" if is_list else "{")
+            rest.append(("]" if is_list else "}",))
+            for at, item in reversed(list(enumerate(value))):
+                rest += [item] if is_list else [value[item], (f"{item!r}: ",)]
+                rest.append((", " if at else "",))
+        return "".join(pieces)
 
 
 def _dumps(value: object) -> str:

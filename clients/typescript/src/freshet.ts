@@ -416,13 +416,13 @@ export class Live {
 
   #change(view: string, delta: Delta): void {
     const { key, held } = this.#views.get(view)!;
-    for (const identity of (delta.delete ?? []).map((row) => stringify(row))) {
+    for (const identity of (delta.delete ?? []).map(identityOf)) {
       const copies = held.get(identity)!;
       copies.pop();
       if (copies.length === 0) held.delete(identity);
     }
     for (const row of delta.put ?? []) {
-      const identity = stringify(key ? key.map((column) => row[column]) : row);
+      const identity = identityOf(key ? key.map((column) => row[column]) : row);
       if (key || !held.has(identity)) held.set(identity, []);
       held.get(identity)!.push(row);
     }
@@ -577,7 +577,32 @@ function parse<T>(text: string): T {
     if (token === '"') isInString = !isInString;
     return !isInString && isLong(token) ? `{"${WRAPPER}":"${token}"}` : token;
   };
-  return JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? unwrap(value[WRAPPER]) : value));
+  const root = [JSON.parse(text.replace(ESCAPE_QUOTE_OR_NUMBER, wrap))];
+  // A reviver would overflow the stack in a deeply nested value.
+  for (const rest: object[] = [root]; rest.length > 0; ) {
+    const holder = rest.pop() as Row;
+    for (const [key, value] of Object.entries(holder)) {
+      if (typeof value !== "object" || value === null) continue;
+      if (WRAPPER in value) holder[key] = unwrap((value as Record<string, string>)[WRAPPER]);
+      else rest.push(value);
+    }
+  }
+  return root[0];
+}
+
+/** A text that two parsed rows share only if they are equal, however deeply they are nested. */
+function identityOf(row: unknown[]): string {
+  const pieces: string[] = [];
+  for (const rest = [...row]; rest.length > 0; ) {
+    const value = rest.pop();
+    if (typeof value !== "object" || value === null || value instanceof LongNumber) {
+      pieces.push(stringify(value));
+    } else {
+      pieces.push(Array.isArray(value) ? `#${value.length}` : JSON.stringify(Object.keys(value)));
+      for (const item of Object.values(value)) rest.push(item);
+    }
+  }
+  return pieces.join();
 }
 
 /** A number's significant digits. */

@@ -45,7 +45,11 @@ export function useLiveQueries<Name extends string>(
       if (!leave.signal.aborted) setHeld({ client, key, results: Object.fromEntries(names.map((it) => [it, result(it)])) });
     };
     follow(client, queries, everyMs, leave.signal, show).catch((error) => show(() => ({ ...NOTHING, error, loading: false })));
-    return () => leave.abort();
+    return () => {
+      leave.abort();
+      // If the same queries come back, these results are old all the same.
+      setHeld((last) => last && { ...last, key: "" });
+    };
   }, [client, key, everyMs]);
 
   // Another client may be another user, who must not see the last one's rows.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use freshet_gateway::{Error, Kind};
 use freshet_plan::{Sink, SinkDestination, SinkRun, Sinks};
+use freshet_protocol::{PublicEpoch, Timestamp};
 use freshet_sources::Context;
 use freshet_sql::Condition;
 use serde::{Deserialize, Serialize};
@@ -38,14 +39,18 @@ pub struct Target<'a> {
     pub progress: &'a Mutex<Progress>,
 }
 
-/// What a destination stores with each commit.
+/// What a destination stores with each commit. The receipts of sinks from format 3 lack the optional fields.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt<T = ()> {
     pub cluster: String,
     pub run: u32,
     pub commits: u64,
     pub position: Position,
-    /// What the sink knows its table or topic by. The receipts of sinks from format 3 lack it.
+    /// The position's epoch. Only this number is never used again, if the store is put back from an older copy.
+    pub epoch: Option<PublicEpoch>,
+    /// As [`Progress::began`]. It orders the runs of different clusters.
+    pub began: Option<Timestamp>,
+    /// What the sink knows its table or topic by.
     pub destination: Option<T>,
 }
 
@@ -73,17 +78,24 @@ impl Target<'_> {
     /// The receipt for the next commit.
     pub fn receipt<T>(&self, position: Position, destination: T) -> Receipt<T> {
         let (commits, destination) = (self.known().commits + 1, Some(destination));
-        Receipt { cluster: self.cluster(), run: self.run.number, commits, position, destination }
+        let (epoch, began) = (Some(self.context.gateway.uplink.public(position.epoch)), Some(self.known().began));
+        Receipt { cluster: self.cluster(), run: self.run.number, commits, position, epoch, began, destination }
     }
 
     pub fn advance(&self, position: Position, commits: u64) {
         self.progress.lock().unwrap().advance(position, commits);
     }
 
+    /// Whether it is from this cluster, and not from an epoch that the store has lost by going back to an older copy.
+    fn is_of_this_log<T>(&self, receipt: &Receipt<T>) -> bool {
+        let epoch = self.context.gateway.uplink.public(receipt.position.epoch);
+        receipt.cluster == self.cluster() && receipt.epoch.is_none_or(|sent| sent == epoch)
+    }
+
     /// The name of the other one of these sinks that has left the receipt.
     pub fn other_sink_of<'s, T>(&self, receipt: &Receipt<T>, sinks: &'s Sinks) -> Option<&'s str> {
         let (name, _) = sinks.by_name.iter().find(|(_, sink)| sink.run.is_ok_and(|run| run.number == receipt.run))?;
-        (receipt.cluster == self.cluster() && name != self.name).then_some(name)
+        (self.is_of_this_log(receipt) && name != self.name).then_some(name)
     }
 
     pub fn is_own<T>(&self, receipt: &Receipt<T>) -> bool {
@@ -93,7 +105,10 @@ impl Target<'_> {
     /// Fails if another run has taken the destination over. A run that has never committed may do that itself.
     pub fn check_not_superseded<T>(&self, found: Option<&Receipt<T>>) -> Result<()> {
         let Some(other) = found.filter(|receipt| !self.is_own(receipt)) else { return Ok(()) };
-        let is_successor = other.cluster == self.cluster() && other.run > self.run.number;
+        let is_successor = match self.is_of_this_log(other) {
+            true => other.run > self.run.number,
+            false => other.began > Some(self.known().began),
+        };
         let may_take_over = self.known().commits == 0 && !is_successor;
         ensure!(may_take_over, "another sink, of the cluster {}, has taken the destination over", other.cluster);
         Ok(())
@@ -103,6 +118,11 @@ impl Target<'_> {
     pub fn resume_from<T>(&self, found: Option<&Receipt<T>>) -> Result<()> {
         self.check_not_superseded(found)?;
         let own = found.filter(|receipt| self.is_own(receipt));
+        ensure!(
+            own.is_none_or(|receipt| self.is_of_this_log(receipt)),
+            "the destination has changes that the cluster has lost, by going back to an older copy of its store. \
+             Drop the sink and create it again"
+        );
         let (position, commits) = own.map(|receipt| (receipt.position, receipt.commits)).unwrap_or_default();
         let is_whole = commits >= self.known().commits;
         ensure!(is_whole, "the destination lacks changes that were sent to it. Drop the sink and create it again");

@@ -23,7 +23,7 @@ const HELD_MAX: Duration = Duration::from_secs(3);
 /// Another gateway takes over after so long without a renewal.
 const TAKEOVER_AFTER: Duration = HELD_MAX.saturating_add(Duration::from_secs(1));
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-const MARKS: [&str; 7] = ["holder", "epoch", "place", "sent", "commits", "bytes", "oldest"];
+const MARKS: [&str; 8] = ["holder", "epoch", "place", "sent", "commits", "bytes", "oldest", "began"];
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -32,6 +32,8 @@ pub struct Progress {
     pub commits: u64,
     pub backlog_bytes: u64,
     pub oldest: Option<Timestamp>,
+    /// When a gateway first took the run on, whether it was paused or not.
+    pub began: Timestamp,
 }
 
 impl Progress {
@@ -78,10 +80,18 @@ impl Lease {
         let renewals = self.gateway.position(&self.producer("renewals")).await?;
         let producers = MARKS.map(|mark| self.producer(mark));
         let marks = try_join_all(producers.iter().map(|producer| self.gateway.position(producer))).await?;
-        let [holder, epoch, place, sent, commits, backlog_bytes, oldest] = marks[..] else { unreachable!("one each") };
+        let [holder, epoch, place, sent, commits, backlog_bytes, oldest, began] = marks[..] else {
+            unreachable!("one each")
+        };
         let position = Position { epoch: Epoch(epoch), place, sent: Epoch(sent) };
-        let logged =
-            Progress { position, commits, backlog_bytes, oldest: (oldest > 0).then_some(Timestamp(oldest as i64)) };
+        let began = if began > 0 { Timestamp(began as i64) } else { self.gateway.uplink.now() };
+        let logged = Progress {
+            position,
+            commits,
+            backlog_bytes,
+            began,
+            oldest: (oldest > 0).then_some(Timestamp(oldest as i64)),
+        };
         self.note_logged(logged);
         // Marks of two renewals could make a position that was never reached.
         if self.gateway.position(&self.producer("renewals")).await? == renewals {
@@ -95,9 +105,9 @@ impl Lease {
     /// Whether the log has this renewal from us. `None` if that is not known.
     async fn write(&self, renewal: u64) -> Option<bool> {
         let progress = *self.progress.lock().unwrap();
-        let Progress { position: Position { epoch, place, sent }, commits, backlog_bytes, oldest } = progress;
+        let Progress { position: Position { epoch, place, sent }, commits, backlog_bytes, oldest, began } = progress;
         let oldest = oldest.map_or(0, |time| time.0.max(0) as u64);
-        let values = [self.holder, epoch.0, place, sent.0, commits, backlog_bytes, oldest];
+        let values = [self.holder, epoch.0, place, sent.0, commits, backlog_bytes, oldest, began.0.max(0) as u64];
         let sequence = Some(Sequence { producer: self.producer("renewals"), first: renewal, last: renewal });
         let marks = MARKS.map(|mark| self.producer(mark)).into_iter().zip(values).collect();
         let batch = Batch { sequence, marks, ..Batch::default() };

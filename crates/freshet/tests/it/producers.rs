@@ -320,6 +320,30 @@ assert.equal((await client.sql("SELECT DISTINCT f, fs FROM t", epoch)).length, 1
     run_in_both(python, typescript).await;
 }
 
+#[tokio::test]
+async fn one_json_value_ends_python_subscribers() {
+    let python = r#"
+client = freshet.Client([gateway])
+client.sql("CREATE TABLE t (id INT PRIMARY KEY, doc JSON); CREATE MATERIALIZED VIEW bag AS SELECT doc FROM t")
+states = client.live(["bag"])
+def arrives(text):
+    client.sql(freshet.Query("INSERT INTO t VALUES (1, $1)", text))
+    [row] = next(live for live in states if live.rows("bag")).rows("bag")
+    client.sql("DELETE FROM t")
+    next(live for live in states if not live.rows("bag"))
+    return row["doc"]
+for text in "7" * 5000, "1e99999999999999999999":
+    assert str(arrives(text)) == text
+text = '{"a]": [1.5, ' * 1000 + '{}' + ']}' * 1000
+assert freshet._identity(arrives(text)) == text.replace('"', "'")"#;
+    let typescript = r#"
+const client = new freshet.Client([gateway]);
+const texts = ["7".repeat(5000), "1e99999999999999999999", "[".repeat(9000) + "]".repeat(9000)];
+for (const [id, text] of texts.entries()) await client.sql(freshet.sql`INSERT INTO t VALUES (${id}, ${text})`);
+for await (const live of client.live(["bag"])) if (live.rows("bag").length === 3) break;"#;
+    run_in_both(python, typescript).await;
+}
+
 /// Twenty messages arrive during one turn of the loop, as a second subscription shows. They must not take twenty turns.
 #[tokio::test]
 async fn slow_loop_shows_old_rows_as_fresh() {

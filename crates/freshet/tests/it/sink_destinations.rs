@@ -38,6 +38,21 @@ fn text_key_keeps_stale_row() {
 }
 
 #[test]
+fn caseless_table_merges_sinks_keys() {
+    check("caseless_keys");
+}
+
+#[test]
+fn sink_skips_rows_after_disk_goes_back() {
+    check("store_goes_back");
+}
+
+#[test]
+fn original_takes_destination_back() {
+    check("original_resumes_late");
+}
+
+#[test]
 fn sink_goes_on_in_recreated_topic() {
     check("recreated_topic");
 }

@@ -56,6 +56,8 @@ pub struct Description {
     pub identity: Identity,
     /// The table itself, a partition of it or `freshet_sinks`, if a crash would empty that.
     pub unlogged: Option<String>,
+    /// The columns in which a collation, their own or an index's, takes different texts for equal.
+    pub inexact_columns: Vec<String>,
     /// Also those that the view lacks.
     columns: Vec<String>,
 }
@@ -70,12 +72,21 @@ impl Description {
                 (SELECT min(oid::regclass::text) FROM (TABLE tree UNION SELECT to_regclass($2)::oid) AS written \
                     JOIN pg_class USING (oid) WHERE relpersistence <> 'p' AND relkind = 'r'), \
                 ARRAY(SELECT attname::text FROM pg_attribute \
-                    WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped)";
+                    WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped), \
+                ARRAY(SELECT attname::text FROM tree JOIN pg_attribute ON attrelid = tree.oid WHERE EXISTS \
+                    (SELECT FROM pg_collation WHERE NOT collisdeterministic AND oid = ANY(attcollation || \
+                        ARRAY(SELECT collated FROM pg_index, unnest(indkey, indcollation) AS indexed (number, collated) \
+                            WHERE indrelid = attrelid AND indisunique AND number = attnum))))";
         client.batch_execute(&format!("SELECT FROM {table} LIMIT 0")).await?;
         let row = client.query_one(DESCRIBE, &[&table, &receipts]).await?;
         let files = BTreeSet::from_iter(row.try_get::<_, Vec<u32>>(2)?);
         let identity = Identity { receipts: row.try_get(0)?, oid: row.try_get(1)?, files };
-        Ok(Description { identity, unlogged: row.try_get(3)?, columns: row.try_get(4)? })
+        Ok(Description {
+            identity,
+            unlogged: row.try_get(3)?,
+            columns: row.try_get(4)?,
+            inexact_columns: row.try_get(5)?,
+        })
     }
 
     /// Runs statements that each return rows of the table, and gives the checksum of each one's rows.

@@ -130,9 +130,16 @@ impl<'a> Table<'a> {
         missing.first().map_or(Ok(()), |column| Err(mismatch(format!("{table} has no column \"{}\"", column.name))))
     }
 
-    /// Looks at the table again, and fails if a crash of the database would empty it or its receipt.
+    /// Looks at the table again, and fails if it would merge keys, or if a crash would empty it or its receipt.
     pub async fn describe(&mut self, client: &Client, receipts: &str) -> Result<()> {
         self.description = Description::of(client, &self.name, receipts).await?;
+        let is_inexact = |at: &&usize| self.description.inexact_columns.contains(&self.columns[**at].name);
+        if let Some(at) = self.key.into_iter().flatten().find(is_inexact) {
+            let (column, table) = (self.column(*at), &self.name);
+            return Err(mismatch(format!(
+                "the collation of the column {column} of {table} takes different keys for one"
+            )));
+        }
         let Some(unlogged) = &self.description.unlogged else { return Ok(()) };
         let message = format!("{unlogged} is unlogged, so a crash of PostgreSQL would empty it");
         Err(refusal(Condition::NOT_IN_PREREQUISITE_STATE, message, "Run ALTER TABLE .. SET LOGGED there."))

@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import subprocess
 import sys
 
 import confluent_kafka.admin
@@ -17,6 +19,7 @@ from sinks import (
     refused,
     rig,
     send,
+    show_sinks,
     until,
 )
 
@@ -131,6 +134,59 @@ def spelled_keys():
         send(cluster, *(f"DELETE FROM t{at}; INSERT INTO t{at} VALUES (2, '{second}')" for at, (_, second) in enumerate(spellings.values())))
         for at in range(len(spellings)):
             equal([server.sql(f"SELECT k FROM v{at}").splitlines()], cluster.run(f"SELECT k::text FROM v{at}"))
+
+
+def caseless_keys():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        server.sql("CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)")
+        cluster.run("CREATE TABLE names (k TEXT PRIMARY KEY, note TEXT); CREATE MATERIALIZED VIEW logins AS TABLE names")
+        create = f"CREATE SINK s FROM logins WITH ({postgres_options(server)})"
+        for rest in ("k TEXT COLLATE caseless UNIQUE)", "k TEXT); CREATE UNIQUE INDEX ON logins (k COLLATE caseless)"):
+            server.sql(f"CREATE TABLE logins (note TEXT, {rest}")
+            refused(cluster, create, "42804", "collation")
+            server.sql("DROP TABLE logins")
+        server.sql("CREATE TABLE logins (note TEXT COLLATE caseless, k TEXT UNIQUE)")
+        send(cluster, create)
+
+
+def store_goes_back():
+    with Postgres() as server, Broker() as broker, cluster_with(workers=1) as cluster:
+        def while_stopped(action):
+            for name in cluster.nodes:
+                cluster.kill(name)
+            for part in ("store", "cache"):
+                action(cluster.folder / part, cluster.folder / "older" / part)
+            cluster.restart()
+            assert cluster.settles(60)
+
+        (lake := cluster.folder / "lake").mkdir()
+        keyed = f"CREATE SINK pg FROM v WITH ({postgres_options(server)}); CREATE SINK kafka FROM v WITH ({broker.options('v')})"
+        send(cluster, "INSERT INTO t VALUES (1, 1)", keyed, f"CREATE SINK lake FROM v WITH (parquet_path = '{lake}', commit_interval = '1 second')")
+        while_stopped(shutil.copytree)
+        send(cluster, "INSERT INTO t VALUES (2, 2)")
+        while_stopped(lambda present, older: (shutil.rmtree(present), older.rename(present)))
+        for name in ("pg", "kafka", "lake"):
+            comes_to(cluster, name, "waiting", "older copy of its store")
+        send(cluster, f"DROP SINK pg; DROP SINK kafka; DROP SINK lake; {keyed}", "INSERT INTO t VALUES (3, 3)")
+        equal(server.sql("SELECT id FROM v ORDER BY id").split(), ["1", "3"])
+        held = {key: value for _, key, value in broker.records("v")}
+        equal(sorted(json.loads(key)["id"] for key, value in held.items() if value), [1, 3])
+
+
+def original_resumes_late():
+    with Postgres() as server, cluster_with(workers=1) as original:
+        original.run(f"CREATE SINK s FROM v WITH ({postgres_options(server)}); ALTER SINK s PAUSE")
+        original.run("INSERT INTO t VALUES (1, 1)")
+        assert until(lambda: show_sinks(original)["s"]["backlog_bytes"], 90)
+        backup, store = original.folder / "backup", original.folder / "restored"
+        for command in (["backup", "--store", original.store, "--to", backup], ["restore", "--from", backup, "--store", store]):
+            subprocess.run([rig.options.bin, *command], check=True, capture_output=True)
+        with rig.Cluster(workers=1, store=str(store)) as restored:
+            send(restored, "ALTER SINK s RESUME")
+            original.run("ALTER SINK s RESUME")
+            comes_to(original, "s", "waiting", "has taken the destination over")
+            send(restored, "UPDATE t SET n = 2")
+            equal(server.sql("TABLE v"), "1|2")
 
 
 def admin_of(broker):

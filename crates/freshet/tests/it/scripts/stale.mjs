@@ -22,8 +22,8 @@ const [ann, bob] = await Promise.all(["ann", "bob"].map((name) => tokens("POST",
 let token = ann;
 const client = new Client([proxy.address], { token: async () => token });
 
-function Ids() {
-  const { rows, error, loading, connected, source_lag_ms } = useLiveQuery(client, "SELECT id FROM v");
+function Ids({ query = "SELECT id FROM v" }) {
+  const { rows, error, loading, connected, source_lag_ms } = useLiveQuery(client, query);
   const words = [`[${rows.map(({ id }) => id)}]`, connected && "connected", loading && "loading", error?.code, source_lag_ms];
   return words.filter(Boolean).join(" ");
 }
@@ -41,6 +41,13 @@ for (const fault of ["down", "silent"]) {
   await shows("[1] loading");
   proxy.set("up");
 }
+// `hook_calls_old_rows_connected`: the query changes, and changes back, while no message comes.
+await shows("[1] connected");
+proxy.set("silent");
+for (const props of [{ query: "SELECT -id AS id FROM v" }, {}]) renderer.act(() => screen.update(createElement(Ids, props)));
+await shows("[1] loading");
+proxy.set("up");
+
 proxy.sourceLagMs = 61_000;
 await shows("[1] connected 61000");
 proxy.sourceLagMs = null;
