@@ -4,7 +4,7 @@
 //! [`Gateway`] does the work and knows no protocol; [`http`] and the crate `pgwire` are the ways in.
 
 mod access;
-mod added_columns;
+mod copies;
 mod error;
 pub mod http;
 mod ingest;

@@ -105,9 +105,9 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
 }
 
 impl Subscriber {
-    /// Fails for as long as the plan would show a new column as NULL. Clients try again by themselves.
-    async fn check_copied(&self, catalog: &Catalog, plan: &Plan) -> Result<()> {
-        let copied = self.gateway.columns_copied_by(catalog, plan).await;
+    /// Fails for as long as the plan reads something that has yet to be copied. Clients try again by themselves.
+    fn check_copied(&self, version: &Version, plan: &Plan) -> Result<()> {
+        let copied = crate::copies::complete_from(version, plan);
         let copied = copied.map_err(|error| Error { kind: Kind::Unavailable, ..error })?;
         self.complete_from.fetch_max(copied.0, Relaxed);
         Ok(())
@@ -144,7 +144,7 @@ impl Planner for Subscriber {
                 self.grant.may_resume(&version.catalog, *id)?;
             }
             for view in views.iter().filter_map(|(_, id)| whole_view(&version.catalog, *id)) {
-                self.check_copied(&version.catalog, &view.plan).await?;
+                self.check_copied(&version, &view.plan)?;
             }
             let is_filtered =
                 |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
@@ -211,7 +211,7 @@ impl Planner for Subscriber {
             };
             let plans = running.compute(plan_all).await?;
             for live in plans.as_deref().unwrap_or_default().iter().flatten() {
-                self.check_copied(&planned_in.catalog, &live.definition.plan).await?;
+                self.check_copied(&planned_in, &live.definition.plan)?;
             }
             Ok(plans)
         };

@@ -5,21 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, KafkaSource, KafkaStart, Relation, TableSource};
+use freshet_plan::{Catalog, KafkaSource, KafkaStart, TableSource};
 use freshet_protocol::gateway::{Batch, Sequence, Verdict};
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use freshet_sql::{ForeignTable, Question, Statement};
 use freshet_uplink::Upload;
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::sql::Running;
-use crate::{Error, Gateway, Kind, Result};
+use crate::{Error, Gateway, Result};
 
 /// The prefix of the names of sources' producers. No client may use it.
 pub const PRODUCER_PREFIX: &str = "source:";
-/// The low bits of a [`copy_mark`]'s position count the columns that the table had when it was copied.
-pub const COLUMNS_MASK: u64 = 0xffff;
 
 /// After this long a statement that waits for a copy is answered anyway. The copy continues.
 const COPY_WAIT_MAX: Duration = Duration::from_secs(60);
@@ -31,28 +29,36 @@ const PROBLEMS_INTERVAL: Duration = Duration::from_secs(1);
 /// While a source lags by more than this, the status is `degraded`.
 const HEALTHY_LAG_MAX: Duration = Duration::from_secs(5);
 
-/// The producer whose position is the fingerprint of a table as it was last copied from PostgreSQL, or 0 if it never was.
-/// Its name has no cluster's id, since a cluster that was restored from a backup must know which tables have rows.
-pub fn copy_mark(slot: u32, table: TableId) -> Arc<str> {
-    format!("{PRODUCER_PREFIX}postgres:{slot}:{}", table.0).into()
+/// What one source or sink has reported.
+#[derive(Clone, Default)]
+pub struct Report {
+    pub problems: Vec<String>,
+    /// As in [`freshet_protocol::gateway::Problems`].
+    pub held_up: Vec<(TableId, CatalogVersion)>,
 }
 
 /// The problems that keep the running sources from feeding their tables, as the status shows them.
 #[derive(Default)]
-pub struct Problems(Mutex<Vec<Weak<Mutex<Vec<String>>>>>);
+pub struct Problems(Mutex<Vec<Weak<Mutex<Report>>>>);
 
 impl Problems {
-    fn list(&self) -> Vec<String> {
+    fn all(&self) -> Report {
         let sources = self.0.lock().unwrap();
-        sources.iter().filter_map(Weak::upgrade).flat_map(|problems| problems.lock().unwrap().clone()).collect()
+        let mut all = Report::default();
+        for report in sources.iter().filter_map(Weak::upgrade) {
+            let Report { problems, held_up } = report.lock().unwrap().clone();
+            all.problems.extend(problems);
+            all.held_up.extend(held_up);
+        }
+        all
     }
 
-    /// Registers the list of one source's problems. It is shown for as long as the source holds it.
-    pub fn add(&self) -> Arc<Mutex<Vec<String>>> {
-        let (problems, mut sources) = (Arc::default(), self.0.lock().unwrap());
+    /// Registers one source's report. It is shown for as long as the source holds it.
+    pub fn add(&self) -> Arc<Mutex<Report>> {
+        let (report, mut sources) = (Arc::default(), self.0.lock().unwrap());
         sources.retain(|source| source.strong_count() > 0);
-        sources.push(Arc::downgrade(&problems));
-        problems
+        sources.push(Arc::downgrade(&report));
+        report
     }
 }
 
@@ -84,9 +90,6 @@ pub trait Probe: Send + Sync {
 pub(crate) struct Followers {
     /// It holds the gateway, so the crate `sources` owns it.
     probe: OnceLock<Weak<dyn Probe>>,
-    /// An epoch that has the first copy, for each table of which only the coordinator could tell that.
-    copied_by: Mutex<BTreeMap<TableId, Epoch>>,
-    pub columns: crate::added_columns::CopiedColumns,
 }
 
 /// The tables that follow PostgreSQL, and are new or have gained columns.
@@ -150,8 +153,8 @@ impl Gateway {
         let none = freshet_protocol::gateway::Problems::default();
         let (mut shared, mut shared_at) = (none.clone(), Instant::now());
         loop {
-            let (of_sources, of_store) = (self.source_problems.list(), self.store_delay());
-            let problems = freshet_protocol::gateway::Problems { of_sources, of_store };
+            let (Report { problems: of_sources, held_up }, of_store) = (self.source_problems.all(), self.store_delay());
+            let problems = freshet_protocol::gateway::Problems { of_sources, held_up, of_store };
             if problems != shared || problems != none && shared_at.elapsed() >= PROBLEMS_INTERVAL {
                 self.uplink.share_problems(problems.clone());
                 (shared, shared_at) = (problems, Instant::now());
@@ -162,7 +165,7 @@ impl Gateway {
 
     /// The problems that the sources have on any gateway, each once.
     pub(crate) fn problems_of_sources(&self) -> Vec<String> {
-        let mut problems = BTreeSet::from_iter(self.source_problems.list());
+        let mut problems = BTreeSet::from_iter(self.source_problems.all().problems);
         problems.extend(self.uplink.cluster().problems().flat_map(|problems| &problems.of_sources).cloned());
         problems.into_iter().collect()
     }
@@ -252,79 +255,37 @@ impl Gateway {
         running.compute(propose).await
     }
 
-    /// An epoch from which all tables behind these relations have had their first copy from PostgreSQL. Fails if one has
-    /// not, since it would look empty.
-    pub(crate) async fn copied_by(&self, catalog: &Catalog, read: impl IntoIterator<Item = Relation>) -> Result<Epoch> {
-        let mut least = Epoch(0);
-        for id in catalog.fed_tables(read) {
-            let Some(source) = catalog.followed(id) else { continue };
-            let asked = self.followers.copied_by.lock().unwrap().get(&id).copied();
-            if let Some(epoch) = asked.into_iter().chain(self.uplink.cluster().first_caught_up(id)).min() {
-                least = least.max(epoch);
-            } else if self.position(&copy_mark(source.database.slot, id)).await? == 0 {
-                return Err(copy_incomplete(format!("the first copy of table \"{}\"", catalog.tables[&id].name)));
-            } else {
-                let epoch = self.uplink.cluster().sealed_epoch().unwrap_or_default();
-                self.followers.copied_by.lock().unwrap().insert(id, epoch);
-                least = least.max(epoch);
-            }
-        }
-        Ok(least)
-    }
-
-    /// Waits until each table that follows PostgreSQL, and is new or has gained columns since `before`, has its rows or
-    /// a problem.
-    /// Returns an epoch that has those rows, or `None` if there was nothing to wait for.
+    /// Waits until each table that follows PostgreSQL, and is new or has other columns since `before`, has been copied or
+    /// has a problem. Returns an epoch at which they can be read, or `None` if there was nothing to wait for.
     pub(crate) async fn wait_for_copies(&self, before: &Catalog) -> Option<Epoch> {
-        let version = self.delivery.catalogs().newest().await.ok()?;
-        let copies = new_followers(before, &version.catalog);
-        let from_now = new_topics(before, &version.catalog).filter(|(_, source)| source.start == KafkaStart::Latest);
-        let from_now = Vec::from_iter(from_now.map(|(id, _)| id));
-        let is_lagging = |id: &TableId| {
-            self.uplink.cluster().first_caught_up(*id).is_none() && !self.has_problem(&version.catalog.tables[id].name)
+        let catalogs = self.delivery.catalogs();
+        let after = &catalogs.newest().await.ok()?.catalog;
+        let has_changed = |id: &TableId| {
+            let new = &after.tables[id];
+            before.tables.get(id).is_none_or(|old| (&old.columns, &old.declared) != (&new.columns, &new.declared))
+        };
+        let copies = Vec::from_iter(after.copies.columns.keys().copied().filter(has_changed));
+        let is_held_up = |id: TableId| {
+            let table = (id, after.tables[&id].alterations.version);
+            self.source_problems.all().held_up.contains(&table)
+                || self.uplink.cluster().problems().any(|problems| problems.held_up.contains(&table))
         };
         let wait = async {
-            // A record that is sent after the reply must not come before the table's start.
-            while from_now.iter().any(is_lagging) {
-                sleep(POLL_INTERVAL).await;
-            }
             for &id in &copies {
-                while !self.is_copy_settled(id).await.unwrap_or(false) {
+                while !is_held_up(id) && !catalogs.newest().await.is_ok_and(|it| !it.catalog.copies.is_due(id)) {
                     sleep(POLL_INTERVAL).await;
                 }
             }
         };
         _ = timeout(COPY_WAIT_MAX, wait).await;
         // A subscriber who comes next is not to be told that the tables have never been read.
+        let started = new_topics(before, after).filter(|(_, source)| source.start == KafkaStart::Latest);
+        let tables = Vec::from_iter(started.map(|(id, _)| id).chain(copies.iter().copied()));
+        let is_lagging = |id: &TableId| !is_held_up(*id) && self.uplink.cluster().first_caught_up(*id).is_none();
         let deadline = Instant::now() + CATCH_UP_WAIT_MAX;
-        while copies.iter().any(is_lagging) && Instant::now() < deadline {
+        while tables.iter().any(is_lagging) && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
         }
         self.uplink.cluster().sealed_epoch().filter(|_| !copies.is_empty())
     }
-
-    fn has_problem(&self, table: &str) -> bool {
-        let quoted = format!("\"{table}\"");
-        self.problems_of_sources().iter().any(|problem| problem.contains(&quoted))
-    }
-
-    async fn is_copy_settled(&self, id: TableId) -> Result<bool> {
-        let version = self.delivery.catalogs().newest().await?;
-        let (Some(table), Some(source)) = (version.catalog.tables.get(&id), version.catalog.followed(id)) else {
-            return Ok(true);
-        };
-        if self.has_problem(&table.name) {
-            return Ok(true);
-        }
-        let fingerprint = self.position(&copy_mark(source.database.slot, id)).await?;
-        Ok((fingerprint & COLUMNS_MASK) as usize == table.live_columns().count())
-    }
-}
-
-/// The name may be one that the reader has no right to read, but every token sees it in the status too.
-pub(crate) fn copy_incomplete(what: String) -> Error {
-    let message = format!("{what} from PostgreSQL is not complete");
-    let error = Error::new(Kind::Invalid, "copy_incomplete", message);
-    Error { sqlstate: "55000", ..error }
-        .hint("Try again later. If something holds up the copy, the status names the problem.")
 }

@@ -36,6 +36,8 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("KafkaSource", |source| source.add("key_format", NONE))?;
     tree.edit("Sink", |sink| sink.add("nettings", freshet_plan::Nettings::default()))?;
     tree.edit("Sinks", |sinks| sinks.add("adopted", freshet_protocol::CatalogVersion(0)))?;
+    // `copies::note_copies` fills it in.
+    tree.edit("Catalog", |catalog| catalog.add("copies", freshet_plan::Copies::default()))?;
     tree.into_type()
 }
 

@@ -10,6 +10,7 @@
 //! - `rewrite` converts a ledger together with all that it refers to.
 
 mod convert;
+mod copies;
 mod earlier;
 mod finite_times;
 mod from_format_2;

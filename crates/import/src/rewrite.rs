@@ -10,6 +10,7 @@ use freshet_store::{Block, Store};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 
+use crate::copies::{Marks, note_copies};
 use crate::earlier::{OldBlock, OldLedger};
 use crate::read::READS_MAX;
 use crate::tree::Tree;
@@ -30,7 +31,8 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
         }
         None => Default::default(),
     };
-    let mut ledger = Tree::of(&convert::ledger(&old.into_format_3(&newest)?)?);
+    let ledger = convert::ledger(&old.into_format_3(&newest)?)?;
+    let (mut ledger, marks) = (Tree::of(&ledger), ledger.producers);
     let mut extents = BTreeSet::<Extent>::new();
     ledger.replace("Extent", |extent| {
         extents.insert(extent);
@@ -51,7 +53,7 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
         if extent.object.kind == Kind::History {
             censuses.insert(extent, Census::of(&old.page()?));
         }
-        let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(&old))?);
+        let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(&old, &marks))?);
         if objects.last().is_none_or(|object| object.key().kind != kind || object.size() >= OBJECT_BYTES) {
             objects.push(rewritten.object(kind, born));
         }
@@ -69,9 +71,9 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }
 
-fn convert_block(old: &OldBlock) -> Result<Block, ImportError> {
+fn convert_block(old: &OldBlock, marks: &Marks) -> Result<Block, ImportError> {
     Ok(match old.extent.object.kind {
-        Kind::Catalog => Block::pack(&old.catalog()?.encode()),
+        Kind::Catalog => Block::pack(&note_copies(old.catalog()?, marks).encode()),
         Kind::History => Block::of(&old.page()?),
         // A ledger refers to state only through indexes.
         Kind::State => Block::of(&old.index()?),

@@ -26,6 +26,7 @@ pub struct Catalog {
     pub tables: BTreeMap<TableId, Table>,
     /// The external source of each table that gateways feed from Kafka or PostgreSQL.
     pub sources: BTreeMap<TableId, TableSource>,
+    pub copies: crate::Copies,
     /// Databases that no table follows any more. Each stays here until a gateway has dropped its replication slot.
     pub unused_slots: Vec<PostgresDatabase>,
     /// The options that `CREATE SOURCE` has given a name to. Each table in `sources` has its own copy of them.

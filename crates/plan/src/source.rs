@@ -1,8 +1,8 @@
 //! External sources: the systems from which gateways pull a table's rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_protocol::TableId;
+use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Column, Table, Type};
@@ -33,6 +33,22 @@ pub struct PostgresSource {
     pub publication: Option<String>,
     /// See [`TableSource::named`].
     pub from: Option<String>,
+}
+
+/// What has been copied of the tables that follow PostgreSQL. Nothing else of them may be read.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Copies {
+    /// For each column of each such table, the version since which it has had its source's values.
+    pub columns: BTreeMap<TableId, Vec<Option<CatalogVersion>>>,
+    /// The views of sinks that read something which has not been copied. Workers lack the plans to work that out.
+    pub awaited_by: BTreeSet<ViewId>,
+}
+
+impl Copies {
+    /// Whether some of the table has yet to be copied.
+    pub fn is_due(&self, table: TableId) -> bool {
+        self.columns.get(&table).is_some_and(|columns| columns.contains(&None))
+    }
 }
 
 /// How to connect to a PostgreSQL database.

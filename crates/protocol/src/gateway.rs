@@ -414,6 +414,8 @@ pub enum Notice {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Problems {
     pub of_sources: Vec<String>,
+    /// The tables whose copies those hold up, each with the version in which it was last altered.
+    pub held_up: Vec<(TableId, CatalogVersion)>,
     /// Why the store does not take its batches, if it does not.
     pub of_store: Option<String>,
 }

@@ -14,12 +14,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use freshet_gateway::sources::{Admitted, Probe};
+use freshet_gateway::sources::{Admitted, Probe, Report};
 use freshet_gateway::{Error, FUTURE_MAX, Gateway, Kind, Result, pack};
 use freshet_plan::{Catalog, Table};
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::work::Operation;
-use freshet_protocol::{TableId, Timestamp};
+use freshet_protocol::{CatalogVersion, TableId, Timestamp};
 use freshet_sql::{ForeignTable, Question};
 use freshet_uplink::{UnstoredWrite, Upload};
 use futures::future::BoxFuture;
@@ -127,7 +127,7 @@ fn shortened(problem: &str) -> String {
 pub struct Context {
     pub gateway: Gateway,
     secrets: Option<PathBuf>,
-    problems: Arc<Mutex<Vec<String>>>,
+    problems: Arc<Mutex<Report>>,
 }
 
 impl Context {
@@ -138,12 +138,17 @@ impl Context {
 
     /// Replaces the source's problems in the status, and logs those that are new.
     pub fn report(&self, problems: Vec<String>) {
+        self.report_with_tables(problems, Vec::new());
+    }
+
+    /// The same for problems that hold up these tables, so that statements stop waiting for their copies.
+    fn report_with_tables(&self, problems: Vec<String>, held_up: Vec<(TableId, CatalogVersion)>) {
         let problems = Vec::from_iter(problems.iter().map(|problem| shortened(problem)));
         let mut known = self.problems.lock().unwrap();
-        for problem in problems.iter().filter(|problem| !known.contains(problem)) {
+        for problem in problems.iter().filter(|problem| !known.problems.contains(problem)) {
             tracing::warn!("{problem}");
         }
-        *known = problems;
+        *known = Report { problems, held_up };
     }
 
     /// Says that these tables have, in batches that are sealed, everything that their source had at the moment `as_of`.

@@ -136,6 +136,7 @@ impl Backlogs {
             let absence = if vertex.is_some() { GapCause::Incomplete } else { GapCause::Stop };
             // A view that needs no backfill is born with this epoch, which no new circuit follows.
             let vertex = vertex.filter(|_| (is_born || work.build.is_none()) && !following.is_lost);
+            let vertex = vertex.filter(|_| !circuit.catalog.copies.awaited_by.contains(&view));
             let mut running = circuit.sinks.values().map(|vertex| &circuit.vertices[*vertex]);
             let former = running.find(|vertex| Some(vertex.node) == following.rows && following.is_running);
             let mut backlog = Backlog {
@@ -229,7 +230,8 @@ impl Backlogs {
     pub fn end_epoch(&mut self, circuit: &Circuit, state: &mut State, at: (Epoch, Timestamp), born: &BTreeSet<ViewId>) {
         for backlog in &mut self.all {
             let is_new = |view| backlog.following.rows != Some(circuit.vertices[circuit.sinks[view]].node);
-            if born.get(&backlog.view).is_some_and(is_new) && !backlog.following.is_lost {
+            let is_copied = !circuit.catalog.copies.awaited_by.contains(&backlog.view);
+            if born.get(&backlog.view).is_some_and(is_new) && is_copied && !backlog.following.is_lost {
                 backlog.switch(circuit, state, at, &self.owned);
                 backlog.following.write(state, backlog.id, at.0);
             }

@@ -1,5 +1,6 @@
 //! Tables that follow a real PostgreSQL by logical replication.
 
+mod copies;
 pub mod lag;
 mod mirror;
 mod publication;

@@ -376,6 +376,7 @@ fn draft(
     }
     new.note_redefinitions(&old.catalog);
     new.note_views_of_finite_times();
+    crate::copies::note_copies(&old.catalog, &mut new);
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
     new.coverage = coverage(&old.catalog, &new, whole, status);
@@ -430,7 +431,8 @@ fn backfills_of_swapped_views(old: &Version, new: &Catalog, sealed: &Sealed) -> 
 fn forget_unmentioned_epochs(catalog: &mut Catalog) {
     let created = catalog.views.values().map(|view| view.created);
     let dropped = catalog.dropped.iter().flat_map(|dropped| [dropped.created, dropped.dropped]);
-    let mentioned: BTreeSet<_> = created.chain(dropped).collect();
+    let copied = catalog.copies.columns.values().flatten().flatten().copied();
+    let mentioned: BTreeSet<_> = created.chain(dropped).chain(copied).collect();
     catalog.epochs.retain(|version, _| mentioned.contains(version));
 }
 

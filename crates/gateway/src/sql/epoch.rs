@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use super::select::{patiently, stored_sources};
 use super::write::tables_behind;
 use crate::rest::reads_now;
-use crate::{Error, Gateway, Kind, Result};
+use crate::{Error, Gateway, Kind, Result, copies};
 
 /// A query that has waited this long for the last statement asks the leader whether that wrote anything which it reads.
 const UNQUESTIONED_WAIT: Duration = Duration::from_millis(200);
@@ -44,9 +44,7 @@ impl Gateway {
     ) -> Result<Reading<'a>> {
         let mut complete_from = Epoch(0);
         for plan in plans {
-            let read = stored_sources(plan, bound).into_iter().map(|(source, _)| source.into());
-            complete_from = complete_from.max(self.copied_by(&bound.catalog, Vec::from_iter(read)).await?);
-            complete_from = complete_from.max(self.columns_copied_by(&bound.catalog, plan).await?);
+            complete_from = complete_from.max(copies::complete_from(bound, plan)?);
         }
         let sources = Vec::from_iter(plans.iter().flat_map(|it| stored_sources(it, bound)).map(|(source, _)| source));
         let least = if sources.is_empty() { least } else { least.max(bound.since) };

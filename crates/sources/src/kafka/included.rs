@@ -53,6 +53,14 @@ mod tests {
     }
 
     #[test]
+    fn included_column_lets_foreign_record_erase_row() {
+        let records = [("a", Some(r#"{"heartbeat": true}"#))];
+        check(Fed::including("k TEXT PRIMARY KEY, n INT", "KEY AS k", "").records(&records), &["! none of its fields"]);
+        check(Fed::including("n INT", "OFFSET AS o", "").records(&records), &["! none of its fields"]);
+        check(Fed::including("k TEXT", "KEY AS k", "").records(&records), &["+ a"]);
+    }
+
+    #[test]
     fn debeziums_events_have_included_columns() {
         let fed = Fed::including("id INT PRIMARY KEY, n INT", "TIMESTAMP AS sent", ", envelope = 'debezium'");
         let events = [r#"{"op": "c", "after": {"id": 1, "n": 2}}"#, r#"{"op": "d", "before": {"id": 1}}"#];

@@ -25,6 +25,8 @@ mod tests;
 
 const FOREIGN: &str = "its key does not name its column, and rows have shown that the topic's keys are not the table's; give \
     the table the topic's key";
+const WIDER: &str = "it is a tombstone whose key has more fields than the table's, so it may be for another row; give the \
+    table the topic's whole key";
 const UNTESTED: &str = "it is a tombstone whose key does not name its column, and the topic has had no row to show that its \
     keys are the table's";
 
@@ -106,6 +108,11 @@ impl<'a> Translator<'a> {
             return Ok(Key { json: one_line(b"{}")?, change: None });
         }
         let key = self.certain_key(bytes)?;
+        // A table that keeps spellings compares those fields with its row's.
+        let fields = self.key_with_fields(bytes).filter(|_| !key.is_bare() && self.source.spelling.is_none());
+        if fields.is_some_and(|json| self.debezium.is_wider_key(&json)) {
+            return Err(WIDER.to_owned());
+        }
         if key.is_bare() && !self.evidence.has_rows { Err(UNTESTED.to_owned()) } else { Ok(key) }
     }
 

@@ -110,6 +110,13 @@ impl<'a> Translator<'a> {
             }
         }
         let Some(mut fields) = object(&line.json) else { return Ok(line) };
+        let is_of_value = |at: usize| !self.source.included.contains_key(&at) && !self.table.is_generated(at);
+        if let Some(first) = fields.keys().next()
+            && self.rows.columns(&fields)?.iter().all(Option::is_none)
+            && self.table.live_columns().any(|(at, _)| is_of_value(at))
+        {
+            return Err(self.rows.names.none_is_a_column(first));
+        }
         let mut columns = self.rows.columns(&fields)?.iter();
         fields.retain(|_, _| columns.next().and_then(|at| self.source.included.get(at.as_ref()?)).is_none());
         fields.extend(values.iter().map(|(name, json)| ((*name).clone(), &**json)));

@@ -7,6 +7,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_gateway::Planner;
+use freshet_plan::Catalog;
 use freshet_protocol::TableId;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -195,13 +197,17 @@ impl Follower {
         let held = self.held.iter().filter(|id| !self.failures.contains_key(id));
         let held =
             held.map(|id| (id, "it waits for a new copy, together with a table that has a value which does not fit"));
-        let of_tables = refusals.chain(failures).chain(held).map(|(id, why)| tables[id].problem(why));
+        let of_tables = Vec::from_iter(refusals.chain(failures).chain(held));
         let of_database = of_database.or(self.problem.as_deref()).map(|why| {
             let names: Vec<_> = tables.values().map(|followed| format!("\"{}\"", followed.table.name)).collect();
             let (names, place) = (names.join(", "), format!("{}:{}/{}", address.host, address.port, address.name));
             format!("the tables {names} can't follow PostgreSQL at {place}: {why}")
         });
-        self.context.report(of_tables.chain(of_database).collect());
+        let held_up =
+            tables.values().filter(|it| of_database.is_some() || of_tables.iter().any(|(id, _)| **id == it.id));
+        let held_up = held_up.map(|followed| (followed.id, followed.table.alterations.version)).collect();
+        let problems = of_tables.into_iter().map(|(id, why)| tables[id].problem(why)).chain(of_database);
+        self.context.report_with_tables(problems.collect(), held_up);
     }
 
     async fn attempt(&mut self) -> Result<Infallible, Stop> {
@@ -209,6 +215,8 @@ impl Follower {
         check_server(&mut control).await?;
         let mut stream = self.acquire(&mut control).await?;
         let (mut session, inspection) = stream.meanwhile(self.prepare(&mut control)).await??;
+        // The last gateway may have died right after a copy.
+        stream.meanwhile(self.open_for_reading(session.copied())).await??;
         // Tables that were left out of this session get their next chance when it ends.
         let waiting = self.failures.iter().filter(|(table, _)| !session.has(**table));
         let retries = waiting.map(|(_, failure)| failure.retry_at);
@@ -243,13 +251,36 @@ impl Follower {
                 self.stale.retain(|table| !copied.contains(table));
                 self.failures.retain(|table, _| !session.has(*table) || session.copying.is_some());
                 self.report(&inspection, None);
-                next_probe = if copied.is_empty() { next_probe } else { moment };
+                if !copied.is_empty() {
+                    stream.meanwhile(self.open_for_reading(session.copied())).await??;
+                    next_probe = moment;
+                }
             }
             if session.tell_progress() {
                 self.stalled_since = None;
             }
         }
         Err(Stop::Restart)
+    }
+
+    /// Has the catalog say that these tables are copied, unless they have been altered since.
+    async fn open_for_reading(&self, mut copied: Vec<Arc<Followed>>) -> freshet_gateway::Result<()> {
+        let gateway = &self.context.gateway;
+        let newest = gateway.delivery.catalogs().newest().await?;
+        copied.retain(|followed| newest.catalog.copies.is_due(followed.id));
+        if copied.is_empty() {
+            return Ok(());
+        }
+        let change = move |catalog: &mut Catalog| {
+            let before = catalog.copies.clone();
+            for followed in copied.iter().filter(|it| catalog.tables.get(&it.id) == Some(&it.table)) {
+                for since in catalog.copies.columns.get_mut(&followed.id).into_iter().flatten() {
+                    since.get_or_insert(catalog.version);
+                }
+            }
+            Ok(catalog.copies != before)
+        };
+        gateway.change_catalog(Planner::Own, change).await.map(drop)
     }
 
     /// Waits until other sessions see these transactions.

@@ -133,6 +133,12 @@ impl Session {
         self.copying.as_ref().is_some_and(|copying| copying.fingerprints.contains_key(&table))
     }
 
+    /// The tables whose sealed rows were copied under their present definitions, here and there.
+    pub fn copied(&self) -> Vec<Arc<Followed>> {
+        let copied = self.tables.iter().filter(|(followed, upstream)| self.sealed.is_copy_of(followed.id, upstream));
+        copied.map(|(followed, _)| followed.clone()).collect()
+    }
+
     /// The tables that are held.
     pub fn held(&self) -> Vec<TableId> {
         self.sealed.copies.keys().copied().filter(|table| self.sealed.is_held(*table)).collect()

@@ -439,9 +439,19 @@ pub fn postgres(mut options: Options, from: Option<String>, catalog: &Catalog, n
     // A slot has one publication, and one address that moves as a whole.
     let shares_slot = |it: &&PostgresSource| {
         (&it.database.host, it.database.port, &it.database.name) == (&database.host, database.port, &database.name)
-            && (&it.publication, &it.from) == (&publication, &from)
+            && it.from == from
     };
-    if let Some(other) = catalog.sources.keys().filter_map(|id| catalog.followed(*id)).find(shares_slot) {
+    let others = catalog.sources.keys().filter_map(|id| catalog.followed(*id)).filter(shares_slot);
+    if let Some(other) = others.min_by_key(|other| other.publication != publication) {
+        if other.publication != publication {
+            return Err(INVALID
+                .error(
+                    "another table follows this database through another publication, so transactions would be split",
+                )
+                .hint(
+                    "Use one publication for both. To accept the split, give this table a source with CREATE SOURCE.",
+                ));
+        }
         database.slot = other.database.slot;
     }
     let (schema, table) = qualified_name(&name)

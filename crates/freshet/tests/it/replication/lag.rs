@@ -80,6 +80,9 @@ async fn stalled_source_looks_fresh() {
     until_lag(&cluster.client_of("g1"), "views=v", |lag| lag == 0).await;
 
     // A gateway that hears from no coordinator knows nothing new of the source.
+    let mut stream = Subscription::new(cluster.client_of("g1"), &["v"]);
+    stream.next().await.unwrap();
     cluster.kill("c1").unwrap();
-    until_lag(&cluster.client_of("g1"), "views=v", |lag| lag > 0).await;
+    let lags = async { while stream.next().await.unwrap().source_lag_ms() <= Some(0) {} };
+    tokio::time::timeout(Duration::from_secs(90), lags).await.expect("an open stream shows the lag");
 }

@@ -208,7 +208,7 @@ async fn a_table_can_not_be_read_before_its_first_copy_is_complete() {
     ] {
         assert!(refusal(&cluster, read).await.starts_with("copy_incomplete"), "{read}");
     }
-    assert!(source_lag(&cluster.client(), "views=n").await > Some(1_000_000_000_000));
+    assert!(get(&cluster.client(), "/v1/fetch?views=n").await.unwrap().contains("copy_incomplete"));
     postgres.sql("UPDATE t SET v = '{}'");
     until_rows(&cluster, "SELECT * FROM n", json!([[2]])).await;
 }

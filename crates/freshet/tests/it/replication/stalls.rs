@@ -95,6 +95,29 @@ async fn a_table_whose_slot_is_lost_can_not_move_to_an_unrelated_database() {
     assert!(refusal.to_string().contains("another database"), "{refusal}");
 }
 
+#[test]
+fn two_publications_split_transactions() {
+    let mut catalog = Default::default();
+    let mut follow = |table: &str, more: &str| {
+        let options = format!("postgres_url = 'postgresql://u@h/d', postgres_table = 't'{more}");
+        let sql = format!("CREATE TABLE {table} (id INT PRIMARY KEY) WITH ({options})");
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(&sql).unwrap()).is_ok()
+    };
+    assert!(follow("a", ", postgres_publication = 'p'") && follow("b", ", postgres_publication = 'p'"));
+    assert!(!follow("c", ", postgres_publication = 'q'") && !follow("d", ""));
+}
+
+/// The log refuses a batch that was made for an earlier alteration of its table, as a source's may be for a moment.
+#[test]
+fn new_expiry_nulls_large_value() {
+    let mut catalog = Default::default();
+    let parse = |sql| freshet_sql::parse(sql).unwrap();
+    freshet_sql::define(&mut catalog, &parse("CREATE TABLE t (id INT PRIMARY KEY, seen TIMESTAMPTZ)")).unwrap();
+    catalog.version = catalog.version.next();
+    freshet_sql::define(&mut catalog, &parse("ALTER TABLE t SET (ttl_expiration_expression = 'seen')")).unwrap();
+    assert!(catalog.tables.values().all(|table| table.alterations.version == catalog.version));
+}
+
 pub(super) async fn lose_slot(postgres: &Postgres, cluster: &mut Cluster) {
     cluster.kill("g1").unwrap();
     let drop = "SELECT count(pg_drop_replication_slot(slot_name)) FROM pg_replication_slots WHERE NOT active";

@@ -146,6 +146,12 @@ impl<'a> Reader<'a> {
         Ok(Some(Change { is_bare_key, ..self.row(fields, encodings, Connector::Any, true)? }))
     }
 
+    /// Whether a record's key has a field that is not in the table's key.
+    pub fn is_wider_key(&mut self, json: &[u8]) -> bool {
+        let fields = self.payload(json, None, true).fields.unwrap_or_default();
+        self.keys.columns(&fields).is_ok_and(|columns| columns.contains(&None) && columns.iter().any(Option::is_some))
+    }
+
     /// The spelling of a change's key, with the fields of the record's key that are not in the table's key.
     ///
     /// Debezium sends a change of the record's key as a delete and an insert, and an old row always has that key. Its other
