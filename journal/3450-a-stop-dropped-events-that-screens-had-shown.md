@@ -20,9 +20,12 @@ In a team with backlogs, each stop has an `Onset` in the log. The replay compute
 
 A stop that is in the way of its own replay is brought forward. So is one whose team stands still for 5 s, but not into epochs that are known to have finished.
 
-## A wrong guess
+## Wrong guesses
 At first a team with sinks stopped no dropped view while it was in an epoch that had finished before. The new test of `RESUME` then hung once. Epochs overlap, so the next one was spinning before the finished one could end again.
 The view must be stopped at once, from the later epoch on.
+
+The new scenario `shown_alerts` then lost four shown epochs when all nodes were restarted just after a stop. A new leader does not know what had finished, and we took the first unfinished epoch for the one that spins.
+Now the epochs that a stop spares run one at a time, and a new leader's stop spares as many more as can overlap.
 
 ## Cost and limits
 A replay after a stop computes the sink's view once more. `StoppedSince` and the record `Reopened` are new in format 4.
@@ -31,5 +34,5 @@ An epoch can still be shown and not sent: if it fails when it is computed again,
 The same goes for epochs that another pool shows while the sink's pool has stopped the view. [The sink names those epochs](3453-a-sink-netted-epochs-in-silence.md).
 
 ## Tests
-In `sink_gaps`, the tests of the two cases, `resume_in_fork_drops_shown_alerts`, `fault_drops_shown_alerts` and `stopped_table_drops_shown_alerts` compare a webhook with a subscriber and with queries, epoch by epoch.
+In `sink_gaps`, the tests of the two cases, `resume_in_fork_drops_shown_alerts`, `new_leader_drops_shown_alerts`, `fault_drops_shown_alerts` and `stopped_table_drops_shown_alerts` compare a webhook with a subscriber and with queries, epoch by epoch.
 The simulator's `--sinks` and `--forks --changes` now query a view just before they stop it, and require that epoch. The promise check has the scenario `shown_alerts`.

@@ -119,7 +119,7 @@ impl Member {
                 assignment.catalog.version,
                 assignment.built,
                 assignment.is_frugal,
-                assignment.stopped_since.epochs().collect(),
+                assignment.stopped_since.epochs().max().unwrap_or_default(),
             ),
             catalog: before.and_then(|before| before.catalog.clone()).filter(|last| last.name == assignment.catalog),
 

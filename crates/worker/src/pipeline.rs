@@ -6,7 +6,7 @@
 //! - Between two steps the members vote. If any wants a checkpoint, all pause until that is in the log.
 //! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use freshet_exchange::{Arrivals, Exchange};
@@ -97,8 +97,9 @@ pub struct Pipeline {
     late_rows: VecDeque<(Epoch, u64)>,
     /// No epoch runs beside another.
     is_frugal: bool,
-    /// The epochs from which stops hold, and which therefore change the dataflow.
-    onsets: BTreeSet<Epoch>,
+    /// The last epoch from which a stop holds. None up to there runs beside another either. Each stop changes the dataflow, and
+    /// an epoch in which a stopped view spins must not keep the earlier ones from finishing.
+    last_onset: Epoch,
     later_barriers: LaterBarriers,
 }
 
@@ -108,7 +109,7 @@ impl Pipeline {
         catalog: CatalogVersion,
         built: CatalogVersion,
         is_frugal: bool,
-        onsets: BTreeSet<Epoch>,
+        last_onset: Epoch,
     ) -> Pipeline {
         // Whether the checkpoint's epoch ended a build is unknown, but the first epoch runs alone anyway.
         Pipeline {
@@ -117,7 +118,7 @@ impl Pipeline {
             dataflow: (catalog, built, false),
             late_rows: VecDeque::new(),
             is_frugal,
-            onsets,
+            last_onset,
             later_barriers: LaterBarriers::default(),
         }
     }
@@ -163,10 +164,8 @@ impl Pipeline {
         let (work, later_parts) = (&part.work, VecDeque::from_iter(parts));
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built, work.is_restoring()));
         let new_catalog = before.0 != self.dataflow.0;
-        let alone = before != self.dataflow
-            || self.is_frugal
-            || work.builds_on_finished_epochs()
-            || self.onsets.contains(&next);
+        let alone =
+            before != self.dataflow || self.is_frugal || work.builds_on_finished_epochs() || next <= self.last_onset;
         self.open.push_back(Open {
             part,
             is_divided: !later_parts.is_empty(),

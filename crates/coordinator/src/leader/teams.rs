@@ -325,7 +325,7 @@ impl Leader {
                 tracing::info!(team = %name, "opened a team");
                 let mut crew = Crew::new(&self.config, now, self.term, &self.ledger.replica(name));
                 if matches!(record, ReplicaRecord::Reopened(..)) {
-                    crew.steering.shown.upto = self.crews[name].steering.shown.upto;
+                    crew.steering.shown = self.crews[name].steering.shown.handed_on();
                 }
                 self.crews.insert(name.clone(), crew)
             }
@@ -346,8 +346,9 @@ impl Leader {
         }
         if let ReplicaRecord::Forked(generation, _) = record {
             self.staff_new_teams(now);
-            let (shown, fork) = (self.crews[name].steering.shown.upto, Replica::of(&name.team.fork(*generation)));
-            self.crews.get_mut(&fork).expect("it has just been opened").steering.shown.upto = shown;
+            let (shown, fork) =
+                (self.crews[name].steering.shown.handed_on(), Replica::of(&name.team.fork(*generation)));
+            self.crews.get_mut(&fork).expect("it has just been opened").steering.shown = shown;
         }
         if matches!(record, ReplicaRecord::Members(_)) {
             // First, so that a client who is told of a stop by the new members finds it in the status too.

@@ -168,7 +168,7 @@ impl Steering {
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
-            shown: Shown::default(),
+            shown: Shown::unknown(ledger.sealed().epoch),
             twin: None,
             turn: Turn::Go,
         }

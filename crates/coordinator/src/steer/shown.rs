@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::control::{Fault, Progress};
+use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::{Epoch, Generation, ViewId};
 use tokio::time::Instant;
 
@@ -23,6 +24,8 @@ const UNPROVEN_EPOCH_MAX: Duration = Duration::from_secs(5);
 pub struct Shown {
     /// The newest that is known to have finished: in any generation, in either twin, or in the team that a fork came from.
     pub upto: Epoch,
+    /// The newest that an earlier leader may have seen finish.
+    inherited: Epoch,
     /// The newest that may have, although no report has said so yet.
     at_most: Epoch,
     /// The first that this generation has not finished, or has halted in.
@@ -32,6 +35,16 @@ pub struct Shown {
 }
 
 impl Shown {
+    /// For a team of which nothing is known but that this epoch is sealed.
+    pub fn unknown(sealed: Epoch) -> Shown {
+        Shown { inherited: sealed, ..Shown::default() }
+    }
+
+    /// For a team that goes on from this one's checkpoint.
+    pub fn handed_on(&self) -> Shown {
+        Shown { upto: self.upto, inherited: self.inherited, ..Shown::default() }
+    }
+
     pub fn observe(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger, computed: Epoch, sent: Epoch) {
         let members = ledger.members;
         let has_halted = |it: &&Progress| it.fault.as_ref().is_some_and(Fault::has_halted_the_engine);
@@ -45,8 +58,12 @@ impl Shown {
         let before =
             self.working.filter(|(generation, epoch, _)| (*generation, *epoch) == (members.generation, computed));
         self.working = (are_heard && sent > computed).then(|| before.unwrap_or((members.generation, computed, now)));
+        // Epochs overlap, so the one that is in the way may be a few after `unfinished`, and those between may have been shown.
+        let overlapped = Epoch(self.unfinished.0 + BEGUN_EPOCHS_MAX as u64).min(self.inherited);
         self.at_most = match are_heard {
-            _ if halted.is_some() || self.standstill(now) >= STANDSTILL_MIN => Epoch(self.unfinished.0 - 1),
+            _ if halted.is_some() || self.standstill(now) >= STANDSTILL_MIN => {
+                Epoch(self.unfinished.0 - 1).max(overlapped)
+            }
             true => sent,
             false => ledger.sealed().epoch,
         };
@@ -61,7 +78,7 @@ impl Shown {
         self.upto.max(self.at_most).next()
     }
 
-    /// The first epoch that is not known to have finished. It may be in the way of `unfinished`, since epochs overlap.
+    /// The first epoch that is not known to have finished.
     fn first_unproven(&self) -> Epoch {
         self.unfinished.max(self.upto.next())
     }

@@ -18,6 +18,7 @@ checks! {
     stop_drops_events_that_readers_saw,
     resume_in_fork_drops_shown_alerts,
     replacing_spinner_drops_shown_alerts,
+    new_leader_drops_shown_alerts,
     fault_drops_shown_alerts,
     stopped_table_drops_shown_alerts,
     pool_outage_discards_saved_backlog,

@@ -98,6 +98,21 @@ def replacing_spinner_drops_shown_alerts():
         scene.judge_after_stop()
 
 
+def new_leader_drops_shown_alerts():
+    """In the replay, the epoch that spins begins before those that were shown have finished again."""
+    with scene_of(COSTLY) as (scene, cluster):
+        scene.spin()
+        cluster.restart()
+        assert cluster.settles(90)
+        lags = lambda: [fork["lag_ms"] for fork in cluster.status().get("forks", [])]  # noqa: E731
+        assert until(lags, 60)
+        [before] = lags()
+        assert until(lambda: lags() > [before + 3000], 60) and cluster.stop_spinners("alerts")
+        write(cluster, "DELETE FROM t")
+        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
+        scene.judge_after_stop()
+
+
 def fault_drops_shown_alerts():
     """A join that makes more rows than can be counted is stopped in the first team, without a fork."""
     joins = " ".join(f"JOIN u u{n} USING (k)" for n in range(7))
