@@ -23,7 +23,7 @@ use freshet_uplink::{Room, Unanswered, UnstoredWrite, Upload};
 
 use crate::error::OUTCOME_UNKNOWN;
 use crate::turns::Turn;
-use crate::{Error, EventTimes, Gateway, Kind, Result};
+use crate::{Error, EventTimes, Gateway, Grant, Kind, Result};
 
 /// An event time further ahead than this is from a wrong clock, or from another time zone. A nearer one moves the
 /// watermark as far as the epoch's own time would.
@@ -38,6 +38,8 @@ const REREADS_MAX: usize = 3;
 const SLICE_ROWS_MAX: usize = 4096;
 /// A batch of more rows does not list its keys to the coordinator, and counts as a write to all keys of its table.
 const LISTED_KEYS_MAX: usize = 256;
+/// The same for the rows of a statement or a transaction. Beyond it, other transactions under `REPEATABLE READ` may fail.
+pub(crate) const STATEMENT_KEYS_MAX: usize = 16 * 1024;
 
 /// Where a batch goes, and as what.
 #[derive(Clone, Debug)]
@@ -63,6 +65,7 @@ pub struct Admission {
     destination: Destination,
     /// Whose share of the buffer it takes, if it has no producer.
     client: String,
+    grant: Grant,
     version: Arc<Version>,
     table: TableId,
     room: Room,
@@ -78,7 +81,13 @@ pub struct Admission {
 
 impl Gateway {
     /// Waits for room for a batch of about this size. `client` is whose share it takes, if it has no producer.
-    pub async fn admit(&self, destination: Destination, client: &str, bytes: usize) -> Result<Admission> {
+    pub async fn admit(
+        &self,
+        destination: Destination,
+        grant: &Grant,
+        client: &str,
+        bytes: usize,
+    ) -> Result<Admission> {
         let arrived = self.uplink.cluster().sealed_epoch();
         let turn = destination.sequence.as_ref().map(|sequence| self.turns.take(sequence));
         let mut version = self.delivery.catalogs().newest().await?;
@@ -93,6 +102,7 @@ impl Gateway {
             gateway: self.clone(),
             destination,
             client: client.into(),
+            grant: grant.clone(),
             version,
             table,
             room,
@@ -109,7 +119,10 @@ impl Gateway {
     /// A refusal tells the producer that the number is still free. But an earlier attempt may have been applied, as before
     /// the table was altered, and the producer's next batch would then be taken for a duplicate.
     pub(crate) async fn unless_duplicate(&self, sequence: Sequence, refusal: Error) -> Result<Acknowledgement> {
-        if !matches!(refusal.kind, Kind::Invalid | Kind::NotFound | Kind::TooLarge | Kind::UnknownFormat) {
+        if !matches!(
+            refusal.kind,
+            Kind::Invalid | Kind::Forbidden | Kind::NotFound | Kind::TooLarge | Kind::UnknownFormat
+        ) {
             return Err(refusal);
         }
         let room = self.uplink.admit(sequence.producer.clone(), 0).await?;
@@ -166,7 +179,7 @@ impl Admission {
         defaults: Vec<(String, Option<String>)>,
     ) -> Result<(Acknowledgement, Option<String>)> {
         let (gateway, destination, client) = (self.gateway.clone(), self.destination.clone(), self.client.clone());
-        let (arrived, marks) = (self.arrived, self.marks.clone());
+        let (arrived, grant, marks) = (self.arrived, self.grant.clone(), self.marks.clone());
         for _ in 0..REREADS_MAX {
             match self.ingest_once(format, body.clone(), defaults.clone()).await {
                 Err(error) if error.code == TABLE_CHANGED => {}
@@ -175,7 +188,7 @@ impl Admission {
             self = Admission {
                 arrived,
                 marks: marks.clone(),
-                ..gateway.admit(destination.clone(), &client, body.len()).await?
+                ..gateway.admit(destination.clone(), &grant, &client, body.len()).await?
             };
         }
         self.ingest_once(format, body, defaults).await
@@ -218,7 +231,12 @@ impl Admission {
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
             let (mut keys, mut times) = (Keys::Hashes(Vec::new()), EventTimes::default());
             decode(table, &mut |columns| {
-                add_keys(&mut keys, table, &columns);
+                add_keys(
+                    &mut keys,
+                    table,
+                    &columns,
+                    if writer.is_some() { STATEMENT_KEYS_MAX } else { LISTED_KEYS_MAX },
+                );
                 times.add(table, &columns);
                 write.slices.extend(encode_slices(&columns));
             })?;
@@ -233,6 +251,14 @@ impl Admission {
             Err(error) => return Err(self.gateway.unless_replaced(&self.destination, tried, error).await),
         };
         let rows = upload.rows();
+        // The data may have been long in coming. If a policy is newer than this catalog, the coordinator refuses the batch.
+        self.grant.may_ingest(&self.destination.table)?;
+        if read.is_none() && rows > 0 && self.grant.is_confined(&self.version.catalog, id)? {
+            return Err(self
+                .gateway
+                .unless_replaced(&self.destination, tried, blind_batch(&self.destination.table))
+                .await);
+        }
 
         if let Some(turn) = &self.turn {
             turn.come().await;
@@ -298,6 +324,15 @@ fn unanswered(why: Unanswered) -> Error {
     if why == Unanswered::Unknown { Error { sqlstate: OUTCOME_UNKNOWN, ..error } } else { error }
 }
 
+fn blind_batch(table: &str) -> Error {
+    Error::new(
+        Kind::Forbidden,
+        "forbidden",
+        format!("a batch could change rows of \"{table}\" that a policy hides from this token"),
+    )
+    .hint("Use INSERT, COPY or DELETE, which keep to its rows, or a producer's token, which may not read the table.")
+}
+
 pub(crate) fn table_changed(name: &str) -> Error {
     Error::new(Kind::Unavailable, TABLE_CHANGED, format!("\"{name}\" has just been changed"))
         .hint("Nothing was applied. Send the rows again.")
@@ -318,13 +353,13 @@ pub(crate) fn hash_key(key: &[u8]) -> u32 {
 /// The keys of these slices, as the coordinator is told them.
 pub(crate) fn summarize_keys(table: &Table, slices: &[Vec<ArrayRef>]) -> Keys {
     let mut keys = Keys::Hashes(Vec::new());
-    slices.iter().for_each(|columns| add_keys(&mut keys, table, columns));
+    slices.iter().for_each(|columns| add_keys(&mut keys, table, columns, STATEMENT_KEYS_MAX));
     keys
 }
 
-pub(crate) fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef]) {
+pub(crate) fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef], listed_max: usize) {
     match keys {
-        Keys::Hashes(hashes) if table.key.is_some() && hashes.len() + columns[0].len() <= LISTED_KEYS_MAX => {
+        Keys::Hashes(hashes) if table.key.is_some() && hashes.len() + columns[0].len() <= listed_max => {
             hashes.extend(encode_keys(table, columns).iter().map(hash_key));
             hashes.sort_unstable();
         }

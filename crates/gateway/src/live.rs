@@ -140,8 +140,8 @@ impl Planner for Subscriber {
     ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>> {
         let plan = async move {
             views.iter().try_for_each(|(name, _)| self.grant.may_read(name))?;
-            for (_, id) in views.iter().filter(|(name, id)| version.catalog.views[id].name != *name) {
-                self.grant.may_resume(&version.catalog, *id)?;
+            for (_, id) in &views {
+                self.grant.may_read_relation(&version.catalog, Relation::View(*id))?;
             }
             for view in views.iter().filter_map(|(_, id)| whole_view(&version.catalog, *id)) {
                 self.check_copied(&version, &view.plan)?;
@@ -172,6 +172,7 @@ impl Planner for Subscriber {
                 for LiveSql { name, sql, parameters, time_zone, search_path } in queries.iter() {
                     let statement =
                         only_statement(sql)?.in_time_zone(time_zone.clone()).with_search_path(search_path.clone());
+                    statement.check_takes(parameters.len())?;
                     let reader = grant.reader().unwrap_or_default();
                     let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
                         Ok(select) => select,
@@ -190,15 +191,7 @@ impl Planner for Subscriber {
                             continue;
                         }
                     };
-                    // The right to a view's old name lets her resume all of that view, and so a query over it too.
-                    let is_former_name_hers = select.vacated_name.as_ref().is_some_and(|name| {
-                        let former = catalog.former_names.get(name).filter(|it| Source::View(it.view) == select.source);
-                        grant.may_read(name).is_ok()
-                            && former.is_some_and(|it| grant.may_resume(catalog, it.view).is_ok())
-                    });
-                    if !is_former_name_hers {
-                        grant.may_read(catalog.describe(select.source.into()).0)?;
-                    }
+                    grant.may_read_relation(catalog, select.source.into())?;
                     plans.push(Ok(compile(&grant, &budget, &version, name.clone(), select)?));
                 }
                 let read = plans.iter().flatten().map(|plan| plan.definition.source);

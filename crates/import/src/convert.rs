@@ -38,6 +38,9 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     tree.edit("Sinks", |sinks| sinks.add("adopted", freshet_protocol::CatalogVersion(0)))?;
     // `copies::note_copies` fills it in.
     tree.edit("Catalog", |catalog| catalog.add("copies", freshet_plan::Copies::default()))?;
+    // Every view keeps its readers, and none has leave to take the name of one with more history.
+    tree.edit("Definition", |it| it.add("is_withheld", false).and_then(|()| it.add("discards_history", false)))?;
+    tree.edit("FormerName", |name| name.take("given_up").map(drop))?;
     tree.into_type()
 }
 

@@ -116,6 +116,7 @@ impl Connection {
             failed = match outcome {
                 Err(Fault::Refused(error)) => {
                     let error = self.session.fail(error);
+                    self.close_undone();
                     self.wire.send_error("ERROR", &error).await.map(|()| !ends_exchange)?
                 }
                 outcome => outcome.map(|()| false)?,

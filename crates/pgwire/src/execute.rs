@@ -14,7 +14,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use super::connection::{Connection, unless_cancelled};
 use super::cursor::Cursor;
 use super::transfer::{Encoding, Limit};
-use super::wire::Result;
+use super::wire::{RESULT_CHANGED, Result};
 use super::{refusal, values};
 
 /// The most portals that one connection may have open. Each may hold a subscription or a query's result.
@@ -35,6 +35,8 @@ pub struct Portal {
     pub promised: Option<Vec<Column>>,
     /// Whether the portal outlives its transaction, as with `WITH HOLD`.
     pub is_held: bool,
+    /// The [stretch](freshet_sql::Settings::stretch) of the session in which it was made.
+    stretch: u64,
     /// The size of the messages that the portal was made from.
     pub bytes: usize,
 }
@@ -58,7 +60,7 @@ pub fn gives_rows(statement: &Statement) -> bool {
 
 impl Portal {
     pub fn new(tag: &'static str, state: State) -> Portal {
-        Portal { tag, state, formats: Vec::new(), promised: None, is_held: false, bytes: 0 }
+        Portal { tag, state, formats: Vec::new(), promised: None, is_held: false, stretch: 0, bytes: 0 }
     }
 
     pub fn bound(statement: Statement, parameters: Vec<Parameter>) -> Portal {
@@ -88,15 +90,15 @@ impl Portal {
         if let State::Open(cursor) = &self.state { cursor.columns.clone() } else { Vec::new() }
     }
 
-    /// Fails if the columns' types differ from those that the client was told of, as after a view is replaced. The
-    /// client would misread binary values.
+    /// Fails if the columns differ from those that the client was told of, as after a view is replaced. The client would
+    /// misread binary values, or file a value under another's name.
     fn check_promise(&self, columns: &[Column]) -> Result<()> {
-        let oids = |columns: &[Column]| columns.iter().map(|it| values::oid_and_size(it.ty)).collect::<Vec<_>>();
+        let is_same = |(told, real): (&Column, &Column)| {
+            told.name == real.name && values::oid_and_size(told.ty) == values::oid_and_size(real.ty)
+        };
         match &self.promised {
-            Some(promised) if oids(promised) != oids(columns) => {
-                Err(refusal("0A000", "cached plan must not change result type")
-                    .hint("Prepare the statement again.")
-                    .into())
+            Some(promised) if promised.len() != columns.len() || !promised.iter().zip(columns).all(is_same) => {
+                Err(refusal("0A000", RESULT_CHANGED).hint("Prepare the statement again.").into())
             }
             _ => Ok(()),
         }
@@ -118,6 +120,7 @@ impl Connection {
         }
         self.portals.remove(&name);
         portal.bytes += name.len();
+        portal.stretch = self.session.settings.stretch();
         if self.portals.len() >= PORTALS_MAX
             || self.portals.values().chain([&portal]).map(|it| it.bytes).sum::<usize>() > PORTAL_BYTES_MAX
         {
@@ -242,17 +245,26 @@ impl Connection {
 
     /// Runs a statement that returns no rows. Returns the number of rows that it wrote.
     async fn change(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
+        let outcome = unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await?;
         if let Some(control) = statement.control() {
             self.close_for(control);
         }
-        match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await? {
+        match outcome {
             Outcome::Done { rows, .. } => Ok(rows),
             Outcome::Rows(_) => Ok(0),
         }
     }
 
+    /// Closes the portals that were made after the point to which the session has been rolled back, if it has been.
+    pub fn close_undone(&mut self) {
+        if let Some(undone) = self.session.settings.take_undone() {
+            self.portals.retain(|_, portal| portal.stretch < undone);
+        }
+    }
+
     /// Closes what does not outlive such a statement.
     fn close_for(&mut self, control: &Control) {
+        self.close_undone();
         match control {
             Control::Commit | Control::Rollback => self.portals.retain(|_, portal| portal.is_held),
             Control::DiscardAll => {

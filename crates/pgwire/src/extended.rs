@@ -76,6 +76,16 @@ impl Connection {
         let name = bind.statement_name.unwrap_or_default();
         let binary = |at| is_binary(&bind.parameter_format_codes, at);
         let prepared = self.prepared.get(&name).ok_or_else(|| no_such_statement(&name))?;
+        let (given, wanted) = (
+            bind.parameters.len(),
+            prepared.statement.as_ref().map_or(0, Statement::parameters).max(prepared.declared.len()),
+        );
+        if given != wanted {
+            let message = format!(
+                "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {wanted}"
+            );
+            return Err(refusal("08P01", message).hint("Give one value for each of $1 to the highest $n.").into());
+        }
         if (0..bind.parameters.len()).any(|at| binary(at) && prepared.oids.get(at).is_none_or(|oid| *oid == 0)) {
             self.infer(&name).await?;
         }

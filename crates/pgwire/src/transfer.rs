@@ -171,7 +171,7 @@ impl Connection {
             .await
             .map_err(|_| Error::new(Kind::TooSlow, "too_slow", "COPY's data took too long"))??;
 
-        let operation = (Operation::Insert, gateway.uplink.now());
+        let operation = (Operation::Insert, copy_in.now());
         let written = self.session.copy(copy_in, move |table, take| {
             let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
             freshet_formats::decode_each(Format::Csv, &csv, table, operation, take)

@@ -22,6 +22,9 @@ const KEPT_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// last request, and still wait for the replies.
 const HALF_CLOSE_GRACE: std::time::Duration = std::time::Duration::from_secs(2);
 
+/// PostgreSQL's message for a prepared statement whose columns have changed.
+pub const RESULT_CHANGED: &str = "cached plan must not change result type";
+
 pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for S {}
@@ -185,5 +188,7 @@ impl Wire {
 pub fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
     let fields =
         [(b'S', severity), (b'V', severity), (b'C', error.sqlstate), (b'M', &error.message), (b'H', &error.hint)];
-    fields.into_iter().map(|(code, text)| (code, text.replace('\0', ""))).collect()
+    // Drivers prepare the statement again only if the error names the routine that raises it in PostgreSQL.
+    let routine = (error.message == RESULT_CHANGED).then_some((b'R', "RevalidateCachedQuery"));
+    fields.into_iter().chain(routine).map(|(code, text)| (code, text.replace('\0', ""))).collect()
 }

@@ -128,8 +128,8 @@ impl TimestampUnit {
 /// What `ALTER TABLE` has done to a table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alterations {
-    /// The last version that changed the table's name, columns or timestamp unit. A batch that was decoded with an
-    /// earlier version is refused.
+    /// The last version that changed the table's name, columns, timestamp unit or policies. A batch that was decoded
+    /// with an earlier version is refused.
     pub version: CatalogVersion,
     /// For each added column, in order, the number that it took from [`Catalog::next_id`]. That dates it relative to
     /// the views.
@@ -248,6 +248,10 @@ pub struct Definition {
     /// Whether it has been dropped or replaced, and only runs because a copy depends on it. Nobody can read it, and its
     /// name is only for the status and for `RESUME`.
     pub is_nameless: bool,
+    /// Whether it was made over a protected relation, and nobody has turned its own row security on or off since.
+    pub is_withheld: bool,
+    /// Whether it was made with `history = 'discard'`, so that it may take the name of a view that covers more rows.
+    pub discards_history: bool,
 }
 
 /// A name that a view had before it was renamed, and under which subscribers can still follow it.
@@ -256,8 +260,6 @@ pub struct FormerName {
     pub view: ViewId,
     /// The version in which the view got that name.
     pub named: CatalogVersion,
-    /// The version in which the view gave that name up.
-    pub given_up: CatalogVersion,
 }
 
 /// What a materialized view has beyond a plain view's definition.
@@ -471,8 +473,15 @@ impl Catalog {
                 self.redefined.insert(Relation::Table(*id), self.version);
             }
         }
-        for relation in Vec::from_iter(self.protected_otherwise(old)) {
+        let has_other_policies =
+            |it: &Relation| old.defined_in(*it).is_some() && self.policies.get(it) != old.policies.get(it);
+        let with_other_policies = self.tables.keys().map(|id| Relation::Table(*id)).filter(has_other_policies);
+        for relation in Vec::from_iter(self.protected_otherwise(old).chain(with_other_policies)) {
             self.redefined.insert(relation, self.version);
+            // The coordinator then refuses each write that was checked against the old policies.
+            if let Relation::Table(id) = relation {
+                self.tables.entry(id).and_modify(|table| table.alterations.version = self.version);
+            }
         }
         self.redefined.retain(|relation, _| match relation {
             Relation::Table(id) => self.tables.contains_key(id),

@@ -28,7 +28,7 @@ pub struct Formula {
 }
 
 impl Formula {
-    /// In a default, the column with the cluster's time at the gateway, as a `timestamptz`.
+    /// In a default, the column with the time of the write, as a `timestamptz`.
     pub const NOW: usize = 0;
     /// In a default, the column that has another random UUID for each row.
     pub const RANDOM_UUID: usize = 1;
@@ -39,6 +39,10 @@ impl Formula {
 }
 
 impl Table {
+    pub fn has_default_of_now(&self) -> bool {
+        self.constraints.defaults.values().any(|default| default.reads(Formula::NOW))
+    }
+
     pub fn is_generated(&self, column: usize) -> bool {
         self.constraints.generated.contains_key(&column)
     }

@@ -92,6 +92,11 @@ impl Catalog {
             && (is_enabled(relation) || fed.any(|it| self.errors_table(it) == Some(relation) && is_enabled(it)))
     }
 
+    /// Whether only a right that spells its name out reaches the relation. See [`crate::Definition::is_withheld`].
+    pub fn is_withheld(&self, relation: Relation) -> bool {
+        matches!(relation, Relation::View(id) if self.views[&id].definition.is_withheld) && !self.is_protected(relation)
+    }
+
     /// Whether the relation is protected, or is computed from one that is. Its error messages could then quote a
     /// row that the reader must not see.
     pub fn derives_from_protected(&self, relation: Relation) -> bool {

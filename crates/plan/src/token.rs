@@ -13,7 +13,7 @@ pub struct Token {
     pub rights: Rights,
     /// `None` if the token is valid until it is revoked.
     pub expires: Option<Timestamp>,
-    /// The version that made it. Its rights do not reach the names that views had given up by then.
+    /// The version that made it. That tells it from an earlier token of the same name.
     pub created: CatalogVersion,
 }
 
@@ -39,6 +39,12 @@ pub struct Rights {
 pub const ALL_SCHEMAS: &str = "*.*";
 
 impl Catalog {
+    /// Whether some token's only right to read this name is a pattern.
+    pub fn is_read_by_pattern(&self, name: &str) -> bool {
+        let mut limited = self.tokens.values().filter(|it| !it.rights.admin).map(|it| &it.rights.subscribe);
+        limited.any(|rights| self.covers(rights, name) && rights.iter().all(|right| right != name))
+    }
+
     /// Whether one of these rights is for that name. A prefix stays within its schema, so `*` is all of `public`.
     ///
     /// A name with a dot counts as one of `public` only while that schema has it. So a catalog that is newer than the name,

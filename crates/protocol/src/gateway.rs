@@ -30,6 +30,8 @@ pub enum Request {
     /// The verdict follows the newest epoch's [`Notice::Sealed`]. It is `Applied` with the newest epoch that may have a
     /// statement's write.
     Sync(Ticket),
+    /// Asks that no fork skip the next epoch. The verdict is `Applied` with that epoch.
+    Unskipped(Ticket),
     /// The gateway has stored a part of a large batch, which it will offer later.
     Staging,
     /// Whether, for all that this gateway knows, no result changes with the time alone.
@@ -42,6 +44,9 @@ pub enum Request {
     Unlock(LockId),
     /// The verdict is `Applied` with an epoch after which nobody but this writer has written these keys.
     LastWrite(Ticket, Vec<(TableId, Keys)>, WriterId),
+    /// The verdict is `Applied` with an epoch after which no statement has written the keys with these hashes, and no
+    /// producer is known to have.
+    LastRivalWrite(Ticket, TableId, Vec<u32>),
     /// All problems that this gateway has now. The coordinator passes them on, as a [`Notice::Problems`].
     Problems(Name, Problems),
     /// This gateway is running a commit. It says so a few times a second, and gets no answer.
@@ -123,6 +128,8 @@ impl Keys {
 pub struct Read {
     /// If one of the batch's checked keys may have been written after this epoch, the verdict is `Conflict`.
     pub epoch: Epoch,
+    /// When the first of the rows that it has read expires. If an earlier epoch is past that, the verdict is the same.
+    pub expires: Option<Timestamp>,
     /// Its own locks, which end when the batch is judged.
     pub lock: Option<LockId>,
 }

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Column, Declared, Element, Plan, SortKey, Type, Value};
 use freshet_protocol::work::Operation;
-use freshet_protocol::{TableId, ViewId};
+use freshet_protocol::{TableId, Timestamp, ViewId};
 
 /// A planned statement, as the gateway has to carry it out.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,6 +42,8 @@ pub struct Write {
     pub omitted: Vec<usize>,
     /// The columns for which the caller must compute the default, since it is random and the rows are those of a query.
     pub random: Vec<usize>,
+    /// What those defaults read as `now()`.
+    pub now: Timestamp,
 }
 
 /// What becomes of two rows of one statement that have the same key.

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use freshet_plan::{Catalog, Column, Plan, Reader, Type, Value};
+use freshet_plan::{Catalog, Column, Plan, Reader, Relation, Type, Value};
 use freshet_protocol::Timestamp;
 
 use crate::bind::{Binder, Parameters, with_either_typing};
@@ -23,7 +23,7 @@ pub struct Environment<'a> {
     pub may_write: &'a dyn Fn(&str) -> bool,
     /// The session's client, whose claims a query may ask for.
     pub reader: Reader<'a>,
-    /// What the defaults of an `INSERT` read as `now()`, and what makes their random UUIDs.
+    /// What `now()` is in a write to a table whose defaults read it, and what makes the defaults' random UUIDs.
     pub now: Timestamp,
     pub random_uuid: fn() -> Value,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
@@ -48,13 +48,23 @@ impl Default for Environment<'_> {
 impl Environment<'_> {
     /// Plans a statement with these values for its parameters.
     pub fn bind(&self, catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<Command> {
-        self.plan(catalog, statement, Parameters::Given(parameters)).map(|(command, _)| command)
+        self.bind_with_reads(catalog, statement, parameters).map(|(command, _)| command)
+    }
+
+    /// As [`Environment::bind`], with the relations that it names for reading. Its plan has no trace of a plain view.
+    pub fn bind_with_reads(
+        &self,
+        catalog: &Catalog,
+        statement: &Statement,
+        parameters: &[Parameter],
+    ) -> Result<(Command, Vec<Relation>)> {
+        self.plan(catalog, statement, Parameters::Given(parameters)).map(|(command, _, reads)| (command, reads))
     }
 
     /// Finds the types of a statement's parameters and result. `declared` has the types that the client gave for the
     /// first parameters, and the others are inferred.
     pub fn describe(&self, catalog: &Catalog, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
-        let (command, parameters) = self.plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
+        let (command, parameters, _) = self.plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
         let columns = match command {
             Command::Select(select) => select.columns,
             Command::Explain(_) => vec![Column { name: "QUERY PLAN".to_owned(), ty: Type::Text }],
@@ -64,8 +74,13 @@ impl Environment<'_> {
         Ok(Description { parameters, columns })
     }
 
-    /// Plans a statement. Also returns the parameters' types, if they were to be inferred.
-    fn plan(&self, catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
+    /// Plans a statement. Also returns the parameters' types, if they were to be inferred, and the relations that it names.
+    fn plan(
+        &self,
+        catalog: &Catalog,
+        statement: &Statement,
+        parameters: Parameters,
+    ) -> Result<(Command, Vec<Type>, Vec<Relation>)> {
         let zone = self.settings.borrow().time_zone();
         let plan = |quotes_parameters| {
             Context::planning(catalog, |context| {
@@ -78,8 +93,9 @@ impl Environment<'_> {
                 let syntax = syntax::parse_statement(statement.sql())?;
                 let plan = |binder: &mut Binder| statement::plan(context, binder, &syntax);
                 let command = binder.with_settled_parameters(statement.sql(), &syntax, plan)?;
-                let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
-                Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
+                let inferred =
+                    if let Parameters::Inferred(types) = &binder.parameters { types.clone() } else { Vec::new() };
+                Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), binder.into_reads()))
             })
         };
         on_large_stack(|| freshet_scalar::in_time_zone(&zone, || with_either_typing(&parameters, plan)))

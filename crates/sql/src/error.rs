@@ -41,6 +41,7 @@ macro_rules! conditions {
 conditions! {
     UNSUPPORTED "0A000" "feature_not_supported",
     INVALID_PARAMETER "22023" "invalid_parameter_value",
+    ACTIVE_TRANSACTION "25001" "active_sql_transaction",
     READ_ONLY "25006" "read_only_sql_transaction",
     UNDEFINED_SAVEPOINT "3B001" "invalid_savepoint_specification",
     DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",

@@ -47,6 +47,7 @@ pub struct Statement {
     control: Option<Control>,
     /// Whether the statement says `OR REPLACE`.
     replaces: bool,
+    parameters: usize,
     time_zone: ZoneName,
     search_path: SearchPath,
 }
@@ -89,6 +90,17 @@ impl Statement {
     /// The statement as a [`Control`], if it only concerns the session. [`Settings::apply`] carries those out.
     pub fn control(&self) -> Option<&Control> {
         self.control.as_ref()
+    }
+
+    /// The highest `n` of its `$n`.
+    pub fn parameters(&self) -> usize {
+        self.parameters
+    }
+
+    /// Fails if one of so many values has no parameter, as when a program has left out its `WHERE id = $2`.
+    pub fn check_takes(&self, values: usize) -> Result<()> {
+        let message = format_args!("{values} parameters were given, but the statement has {}", self.parameters);
+        Condition::INVALID_PARAMETER.unless(values <= self.parameters, message)
     }
 
     /// Whether the statement is a query or a write.

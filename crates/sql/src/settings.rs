@@ -140,6 +140,8 @@ struct Savepoint {
     session: Values,
     local: Values,
     changes: usize,
+    /// The [stretch](Settings::stretch) that it began.
+    stretch: u64,
 }
 
 /// What is known of the present transaction. Outside `BEGIN`, that is the client's present request.
@@ -151,8 +153,10 @@ struct Transaction {
     savepoints: VecDeque<Savepoint>,
     /// See [`Settings::changes`].
     changes: usize,
-    /// Under `REPEATABLE READ`, the epoch that its first query read.
+    /// Under `REPEATABLE READ`, the epoch that its first query or write read.
     snapshot: Option<Epoch>,
+    /// The [stretch](Settings::stretch) that it began with.
+    first_stretch: u64,
 }
 
 /// The values of one session's settings, by their names in lower case, and the transaction that they belong to.
@@ -162,6 +166,9 @@ pub struct Settings {
     session: Values,
     local: Values,
     transaction: Transaction,
+    stretch: u64,
+    /// See [`Settings::take_undone`].
+    undone: Option<u64>,
 }
 
 impl Settings {
@@ -184,13 +191,23 @@ impl Settings {
                     self.transaction.before.get_or_insert_with(|| self.session.clone());
                 }
             }
+            Control::DiscardAll if self.is_in_transaction() => {
+                return Err(Condition::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+            }
             Control::ResetAll | Control::DiscardAll => self.session.clear(),
             Control::Commit => _ = self.end_transaction(),
             Control::Rollback => self.roll_back(),
             Control::Savepoint(name) => {
                 let Transaction { savepoints, changes, .. } = &mut self.transaction;
                 let (session, local) = (self.session.clone(), self.local.clone());
-                savepoints.push_back(Savepoint { name: name.clone(), session, local, changes: *changes });
+                self.stretch += 1;
+                savepoints.push_back(Savepoint {
+                    name: name.clone(),
+                    session,
+                    local,
+                    changes: *changes,
+                    stretch: self.stretch,
+                });
                 if savepoints.len() > SAVEPOINTS_MAX {
                     savepoints.pop_front();
                 }
@@ -204,7 +221,8 @@ impl Settings {
                 let unknown = || Condition::UNDEFINED_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist"));
                 let position = find(name).ok_or_else(unknown)?;
                 self.transaction.savepoints.truncate(position + 1);
-                let Savepoint { session, local, changes, .. } = self.transaction.savepoints[position].clone();
+                let Savepoint { session, local, changes, stretch, .. } = self.transaction.savepoints[position].clone();
+                self.undo_from(stretch);
                 (self.session, self.local, self.transaction.changes) = (session, local, changes);
             }
             Control::Nothing => {}
@@ -214,6 +232,7 @@ impl Settings {
 
     /// Ends the transaction, and restores the values from before its `BEGIN`.
     pub fn roll_back(&mut self) {
+        self.undo_from(self.transaction.first_stretch);
         if let Some(before) = self.end_transaction().before {
             self.session = before;
         }
@@ -226,7 +245,22 @@ impl Settings {
 
     fn end_transaction(&mut self) -> Transaction {
         self.local.clear();
-        std::mem::take(&mut self.transaction)
+        self.stretch += 1;
+        std::mem::replace(&mut self.transaction, Transaction { first_stretch: self.stretch, ..Transaction::default() })
+    }
+
+    /// A number that rises with each savepoint and each transaction. It dates what a rollback must undo, such as a cursor.
+    pub fn stretch(&self) -> u64 {
+        self.stretch
+    }
+
+    /// The earliest stretch that has been rolled back since the last call. All later ones have been too.
+    pub fn take_undone(&mut self) -> Option<u64> {
+        self.undone.take()
+    }
+
+    fn undo_from(&mut self, stretch: u64) {
+        self.undone = Some(self.undone.map_or(stretch, |earlier| earlier.min(stretch)));
     }
 
     /// Whether `BEGIN` has started a transaction that has not ended.

@@ -56,7 +56,8 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             (_, None) => RepeatedKeys::LastWins,
         };
         let plan = optimize(context, rel, row)?.plan;
-        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random }))
+        let now = context.environment.map(|session| session.now).unwrap_or_default();
+        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random, now }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))

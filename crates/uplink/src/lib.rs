@@ -316,6 +316,11 @@ impl Uplink {
         Epoch(self.last_statement.load(SeqCst))
     }
 
+    /// As [`Request::Unskipped`].
+    pub async fn unskipped_epoch(&self) -> Result<Epoch, Unanswered> {
+        self.request_epoch(Request::Unskipped).await
+    }
+
     /// Waits for a lock. Call [`Uplink::unlock`] afterwards, whatever the outcome.
     pub async fn lock(&self, lock: Lock) -> Result<Verdict, Unanswered> {
         self.request(move |ticket| Request::Lock(ticket, lock)).await
@@ -332,7 +337,16 @@ impl Uplink {
         tables: Vec<(TableId, Keys)>,
         writer: WriterId,
     ) -> Result<Epoch, Unanswered> {
-        match self.request(move |ticket| Request::LastWrite(ticket, tables, writer)).await? {
+        self.request_epoch(move |ticket| Request::LastWrite(ticket, tables, writer)).await
+    }
+
+    /// As [`Request::LastRivalWrite`].
+    pub async fn last_rival_write(&self, table: TableId, hashes: Vec<u32>) -> Result<Epoch, Unanswered> {
+        self.request_epoch(move |ticket| Request::LastRivalWrite(ticket, table, hashes)).await
+    }
+
+    async fn request_epoch(&self, make: impl FnOnce(Ticket) -> Request + Send + 'static) -> Result<Epoch, Unanswered> {
+        match self.request(make).await? {
             Verdict::Applied(epoch) => Ok(epoch),
             _ => Err(Unanswered::Unknown),
         }

@@ -54,6 +54,10 @@ impl Leader {
                 self.lease.ask(now, (peer.clone(), ticket));
                 self.answer_from_lease(now);
             }
+            Request::Unskipped(ticket) => {
+                self.snapshots.push((peer.clone(), ticket));
+                self.rest.disturb(now);
+            }
             Request::Staging => self.sealer.haste.suspend(now + STAGING_PAUSE),
             Request::ConsentToRest(true) => _ = self.rest.consenting.insert(peer.clone()),
             Request::ConsentToRest(false) => {
@@ -64,6 +68,10 @@ impl Leader {
             Request::Unlock(id) => self.sealer.locks.release(id),
             Request::LastWrite(ticket, tables, writer) => {
                 let last = self.sealer.last_write_of_others(&tables, writer, &self.ledger);
+                self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(last)));
+            }
+            Request::LastRivalWrite(ticket, table, hashes) => {
+                let last = self.sealer.last_rival_write(table, &hashes, &self.ledger);
                 self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(last)));
             }
             // The ledger is durable, so even a deposed leader's answer is right for the epochs that it covers.

@@ -74,6 +74,8 @@ pub struct Leader {
     rest: rest::Rest,
     /// The verdicts that wait for the end of a predecessor's lease.
     unspoken: Vec<(Asker, Verdict)>,
+    /// The transactions that wait for the next epoch, to take their snapshots at it.
+    snapshots: Vec<Asker>,
     /// Whether the entry in flight changes the catalog.
     is_altering: bool,
     page: Option<PageRef>,
@@ -134,6 +136,7 @@ impl Leader {
             lease: lease::Lease::new(now),
             rest: rest::Rest::new(now),
             unspoken: Vec::new(),
+            snapshots: Vec::new(),
             is_altering: false,
             page: None,
             merged: None,
@@ -323,7 +326,11 @@ impl Leader {
             .filter(|_| !self.is_resting())
             .and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));
         if let Some(seal) = &mut seal {
-            let skipping = self.ledger.skipping_forks(seal, |fork| self.crews[fork.id].furthest);
+            let skipping =
+                self.ledger.skipping_forks(seal, !self.snapshots.is_empty(), |fork| self.crews[fork.id].furthest);
+            self.sealer
+                .verdicts
+                .extend(self.snapshots.drain(..).map(|asker| (asker, Verdict::Applied(seal.work.epoch))));
             let work = std::sync::Arc::make_mut(&mut seal.work);
             (work.skipped_by, work.may_rest) = (skipping, self.is_undisturbed(now));
             self.timekeeper.unrecorded_leap = Duration::ZERO;

@@ -162,6 +162,11 @@ impl LastWrite {
         self.epoch = epoch;
     }
 
+    /// The last write that was no producer's.
+    pub fn of_statements(self) -> Epoch {
+        if self.writer.is_some() { self.epoch } else { self.of_others }
+    }
+
     pub fn except(self, writer: Option<WriterId>) -> Epoch {
         if writer.is_some() && writer == self.writer { self.of_others } else { self.epoch }
     }

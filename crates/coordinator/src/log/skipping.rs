@@ -14,10 +14,18 @@ use super::{Ledger, ReplicaLedger, Seal};
 
 /// A run has no more epochs than this, so that they can all be sent at once.
 const RUN_EPOCHS_MAX: u64 = 1024;
+/// A fork that has so many runs left to compute skips the epochs of snapshots too. That bounds the lag which they cause.
+const OPEN_RUNS_MAX: usize = 8;
 
 impl Ledger {
     /// The forks that are to skip the next epoch. `computed` gives the newest epoch that one has finished.
-    pub fn skipping_forks(&self, next: &Seal, computed: impl Fn(&ReplicaLedger) -> Epoch) -> Skippers {
+    /// `is_snapshot` is whether a transaction is going to read the epoch.
+    pub fn skipping_forks(
+        &self,
+        next: &Seal,
+        is_snapshot: bool,
+        computed: impl Fn(&ReplicaLedger) -> Epoch,
+    ) -> Skippers {
         if next.teams.is_some() || next.work.epoch.0.is_multiple_of(RUN_EPOCHS_MAX) {
             return Skippers::default();
         }
@@ -27,7 +35,12 @@ impl Ledger {
             !step.last && step.inputs.is_empty() && step.vnodes.is_empty() && step.restores.is_none()
         };
         let (busy, due): (Vec<_>, Vec<_>) = forks.partition(|(fork, last)| {
-            computed(fork) < *last && next.builds.get(&fork.id.team).is_none_or(|(step, _)| is_empty(step))
+            let open_runs = || {
+                (computed(fork).0 + 1..=last.0).filter(|epoch| !fork.skips(Epoch(*epoch))).take(OPEN_RUNS_MAX).count()
+            };
+            computed(fork) < *last
+                && (!is_snapshot || open_runs() == OPEN_RUNS_MAX)
+                && next.builds.get(&fork.id.team).is_none_or(|(step, _)| is_empty(step))
         });
         // A screen needs an epoch that none of its forks has skipped, so none skips what a slower one does not.
         let slowest = due.iter().map(|(_, last)| *last).min();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshet_protocol::gateway::{Batch, Keys, Lock, LockId, Verdict, WriterId};
-use freshet_protocol::{Epoch, Peer, TableId};
+use freshet_protocol::{Epoch, Peer, TableId, Timestamp};
 use tokio::time::Instant;
 
 use super::Asker;
@@ -16,6 +16,8 @@ use crate::log::{LastWrite, Ledger};
 
 /// The most keys that are remembered one by one. Beyond it they are all forgotten, and count as just written.
 const KEYS_MAX: usize = 64 * 1024;
+/// The most keys of statements that are remembered beside those. Beyond it the older half is forgotten.
+const STATEMENT_KEYS_MAX: usize = 256 * 1024;
 /// A request for a lock is refused after this long, which is before its gateway stops waiting for the verdict.
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(15);
 /// The longest that one statement may keep other writers waiting.
@@ -32,6 +34,8 @@ pub struct Writes {
     pub last_statement: Epoch,
     tables: BTreeMap<TableId, TableWrites>,
     keys: BTreeMap<(TableId, u32), LastWrite>,
+    /// When a statement last wrote each key. No producer crowds these out.
+    statement_keys: BTreeMap<(TableId, u32), Epoch>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,6 +43,8 @@ struct TableWrites {
     all: LastWrite,
     /// Of the writes whose keys are not in [`Writes::keys`].
     unlisted: LastWrite,
+    /// The last write of a statement whose keys are not in [`Writes::statement_keys`].
+    unlisted_statement: Epoch,
 }
 
 impl Writes {
@@ -48,7 +54,8 @@ impl Writes {
             self.inherited = Some(ledger.sealed().epoch);
             self.last_statement = ledger.sealed().epoch;
             for (id, table) in &ledger.tables {
-                self.tables.entry(*id).or_default().all = table.last_write;
+                let known = self.tables.entry(*id).or_default();
+                (known.all, known.unlisted_statement) = (table.last_write, table.last_write.of_statements());
             }
         }
     }
@@ -67,18 +74,31 @@ impl Writes {
         last.map_or(Epoch(0), |last| last.max(self.inherited.expect("it has begun")))
     }
 
-    /// Whether the batch would overwrite something that its statement has not seen.
-    pub fn conflict_with(&self, batch: &Batch) -> bool {
+    /// The last epoch in which a statement may have written one of these keys, or a producer is known to have.
+    pub fn last_rival(&self, table: TableId, hashes: &[u32]) -> Epoch {
+        let of_key = |hash: &u32| {
+            let of_anybody = self.keys.get(&(table, *hash)).map(|last| last.epoch);
+            of_anybody.max(self.statement_keys.get(&(table, *hash)).copied())
+        };
+        let unlisted = self.tables.get(&table).map(|known| known.unlisted_statement);
+        hashes.iter().filter_map(of_key).chain(unlisted).max().unwrap_or_default()
+    }
+
+    /// Whether the batch would overwrite something that its statement has not seen, or bring back a row that has expired
+    /// by the time of the last epoch.
+    pub fn conflict_with(&self, batch: &Batch, sealed: Timestamp) -> bool {
         let Some(read) = batch.read else { return false };
-        batch
-            .keys
-            .iter()
-            .any(|written| written.is_checked && self.last(written.table, &written.keys, None) > read.epoch)
+        read.expires.is_some_and(|expires| expires < sealed)
+            || batch
+                .keys
+                .iter()
+                .any(|written| written.is_checked && self.last(written.table, &written.keys, None) > read.epoch)
     }
 
     pub fn record(&mut self, batch: &Batch, epoch: Epoch) {
         if batch.writer.is_some() {
             self.last_statement = epoch;
+            self.record_statement(batch, epoch);
         }
         if self.keys.len() > KEYS_MAX {
             self.keys.clear();
@@ -94,6 +114,22 @@ impl Writes {
                         self.keys.entry((write.table, *hash)).or_default().record(batch.writer, epoch);
                     }
                 }
+            }
+        }
+    }
+
+    fn record_statement(&mut self, batch: &Batch, epoch: Epoch) {
+        if self.statement_keys.len() > STATEMENT_KEYS_MAX {
+            let mut epochs = Vec::from_iter(self.statement_keys.values().copied());
+            let median = *epochs.select_nth_unstable(STATEMENT_KEYS_MAX / 2).1;
+            for ((table, _), last) in self.statement_keys.extract_if(.., |_, last| *last <= median) {
+                self.tables.entry(table).and_modify(|it| it.unlisted_statement = it.unlisted_statement.max(last));
+            }
+        }
+        for table in batch.writes.iter().filter(|write| !write.slices.is_empty()).map(|write| write.table) {
+            match batch.keys_of(table) {
+                Keys::Any => self.tables.entry(table).or_default().unlisted_statement = epoch,
+                Keys::Hashes(hashes) => self.statement_keys.extend(hashes.iter().map(|hash| ((table, *hash), epoch))),
             }
         }
     }

@@ -196,6 +196,12 @@ impl Sealer {
         tables.iter().map(|(table, keys)| self.writes.last(*table, keys, Some(writer))).max().unwrap_or_default()
     }
 
+    /// As [`freshet_protocol::gateway::Request::LastRivalWrite`].
+    pub fn last_rival_write(&mut self, table: TableId, hashes: &[u32], ledger: &Ledger) -> Epoch {
+        self.writes.begin_after(ledger);
+        self.writes.last_rival(table, hashes)
+    }
+
     /// How long the oldest batch has waited.
     pub fn waited(&self, now: Instant) -> Duration {
         self.oldest.map_or(Duration::ZERO, |since| now - since)
@@ -404,7 +410,7 @@ impl Sealer {
             None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => {
                 Some(Verdict::Overloaded)
             }
-            None => self.writes.conflict_with(batch).then_some(Verdict::Conflict),
+            None => self.writes.conflict_with(batch, ledger.sealed().time).then_some(Verdict::Conflict),
         }
     }
 
@@ -477,7 +483,9 @@ impl Sealer {
                 None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
                 None if self.refusals.supersede(&batch, catalog_changed) => Verdict::Overloaded,
-                None if self.writes.conflict_with(&batch) || self.locks.block(&batch) => Verdict::Conflict,
+                None if self.writes.conflict_with(&batch, ledger.sealed().time) || self.locks.block(&batch) => {
+                    Verdict::Conflict
+                }
                 None if first == 1 && producer.as_ref().is_some_and(|new| !self.names.admit(new, ledger)) => {
                     Verdict::TooManyProducers
                 }

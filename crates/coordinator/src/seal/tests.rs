@@ -177,7 +177,7 @@ impl Bench {
             slices,
             event_times: Default::default(),
         }];
-        let read = read.map(|(epoch, lock)| Read { epoch: Epoch(epoch), lock });
+        let read = read.map(|(epoch, lock)| Read { epoch: Epoch(epoch), expires: None, lock });
         Batch { writes, keys: vec![WrittenKeys { table: TABLE, keys, is_checked: true }], read, ..Batch::default() }
     }
 

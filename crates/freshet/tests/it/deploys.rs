@@ -1,4 +1,4 @@
-//! Deploys with the real dbt and `pg_dump`, named sources, libpq, and other clouds' buckets. The checks are in Python.
+//! Deploys with the real dbt and `pg_dump`, named sources, libpq, transactions, and other clouds' buckets. The checks are in Python.
 
 use std::process::Command;
 
@@ -114,4 +114,14 @@ async fn query_that_a_swap_overtakes_reads_old_view() {
         let reply = reply.await.unwrap();
         assert_eq!(serde_json::json!(reply.rows), serde_json::json!([[if reply.epoch < swapped { 1 } else { 2 }, 1]]));
     }
+}
+
+#[test]
+fn interleaved_transactions_go_as_in_postgresql() {
+    check("interleavings.py", "1");
+}
+
+#[test]
+fn fork_breaks_repeatable_read() {
+    check("forked_snapshots.py", "fork_breaks_repeatable_read");
 }

@@ -13,10 +13,10 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Members, Reader, Relation, Rights, Token, cut_name};
+use freshet_plan::{Catalog, Expr, Members, Reader, Relation, Rights, Token, Type, Value, cut_name};
 use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, Epoch, Timestamp, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
 use freshet_sql::LiveSelect;
 use freshet_uplink::ClusterClock;
 use sha2::{Digest as _, Sha256};
@@ -143,7 +143,8 @@ pub(crate) enum PolicyInputs {
     /// A policy that has a subquery passes no rows.
     #[default]
     Unread,
-    /// The grant is for running those subqueries, which see all rows of their tables, as their author does.
+    /// The grant is for running those subqueries, which see all rows of their tables, as their author does. The checks of
+    /// her writes read in the same way.
     BeingRead,
     Read(Arc<Members>),
 }
@@ -159,12 +160,6 @@ impl Bearer {
         let quota = self.quota(grant.claims.as_ref().map_or("", |claims| &claims.subject));
         let _connection = quota.connections.clone().try_acquire_owned().map_err(|_| self.over_limit("connections"))?;
         Ok(Grant { seat: Some(Seat { quota, _connection }.into()), ..grant })
-    }
-
-    fn has_right(&self, kind: fn(&Rights) -> &[String], name: &str) -> bool {
-        let catalog = &(self.catalog)().catalog;
-        let token = catalog.tokens.get(&self.name).filter(|token| token.created == self.created);
-        token.is_some_and(|token| catalog.covers(kind(&token.rights), name))
     }
 
     fn quota(&self, subject: &str) -> Arc<Quota> {
@@ -382,26 +377,46 @@ impl Grant {
     }
 
     pub fn may_administer(&self) -> Result<()> {
-        self.check(|_| false, format_args!("do this, which is for administrators"))
+        self.check(|_, _| false, format_args!("do this, which is for administrators"))
     }
 
     pub fn may_ingest(&self, table: &str) -> Result<()> {
-        self.check(|bearer| bearer.has_right(|rights| &rights.ingest, table), format_args!("write to \"{table}\""))
+        self.check(|rights, now| now.catalog.covers(&rights.ingest, table), format_args!("write to \"{table}\""))
     }
 
+    /// Whether she may use a name for reading. Rows are shown to her only after [`Grant::may_read_relation`].
     pub fn may_read(&self, name: &str) -> Result<()> {
-        self.check(|bearer| bearer.has_right(|rights| &rights.subscribe, name), format_args!("read \"{name}\""))
+        self.check_reading(name, false)
     }
 
-    /// Whether she may go on with a materialized view under a former name. She needs a right to its present name, or to one
-    /// that it has had since her token was made.
-    pub(crate) fn may_resume(&self, catalog: &Catalog, view: ViewId) -> Result<()> {
-        let created = self.limited().map(|bearer| bearer.created);
-        let mut names = catalog.former_names.iter().filter(|(_, it)| it.view == view && created < Some(it.given_up));
-        if names.any(|(name, _)| self.may_read(name).is_ok()) {
-            Ok(())
-        } else {
-            self.may_read(&catalog.views[&view].name)
+    /// Whether she may read a relation of this catalog, by whatever name or plain view she has come to it.
+    pub(crate) fn may_read_relation(&self, catalog: &Catalog, relation: Relation) -> Result<()> {
+        self.check_reading(catalog.describe(relation).0, catalog.is_withheld(relation))
+    }
+
+    fn check_reading(&self, name: &str, is_withheld: bool) -> Result<()> {
+        self.check(|rights, now| now.catalog.covers(&rights.subscribe, name), format_args!("read \"{name}\""))?;
+        let is_reached = |rights: &Rights, now: &Version| {
+            !is_withheld && now.find(name).is_none_or(|it| !now.catalog.is_withheld(it))
+                || rights.subscribe.iter().any(|right| right == name)
+        };
+        self.check(
+            is_reached,
+            format_args!("read \"{name}\" by a pattern, since it reads a protected relation and has no policy"),
+        )
+    }
+
+    /// Whether her writes to a table must keep to the rows that she sees. A producer that may not read it may write all.
+    pub(crate) fn is_confined(&self, catalog: &Catalog, id: TableId) -> Result<bool> {
+        if catalog.tables[&id].key.is_none() || !self.has_row_filter(catalog, Source::Table(id)) {
+            return Ok(false);
+        }
+        match self.may_read_relation(catalog, Relation::Table(id)) {
+            Ok(()) => {
+                Ok(self.row_filter(catalog, Source::Table(id)) != Some(Expr::literal(Value::Bool(true), Type::Bool)))
+            }
+            Err(error) if error.kind == Kind::Forbidden => Ok(false),
+            Err(error) => Err(error),
         }
     }
 
@@ -441,7 +456,8 @@ impl Grant {
         catalog: &Catalog,
         sources: impl IntoIterator<Item = Source>,
     ) -> Vec<LiveSelect> {
-        let (Some(reader), mut found) = (self.reader(), Vec::<LiveSelect>::new()) else { return Vec::new() };
+        let reader = self.reader().filter(|_| !matches!(self.policy_inputs, PolicyInputs::BeingRead));
+        let (Some(reader), mut found) = (reader, Vec::<LiveSelect>::new()) else { return Vec::new() };
         for subquery in sources.into_iter().flat_map(|it| freshet_sql::policy_subqueries(catalog, it.into(), reader)) {
             if found.iter().all(|other| other.plan != subquery.plan) {
                 found.push(subquery);
@@ -506,7 +522,7 @@ impl Grant {
 
     /// Fails once the token has been revoked or has expired.
     pub fn is_valid(&self) -> Result<()> {
-        self.check(|_| true, format_args!(""))
+        self.check(|_, _| true, format_args!(""))
     }
 
     pub(crate) fn take_query_slot(&self) -> Result<QuerySlot> {
@@ -537,14 +553,19 @@ impl Grant {
         self.bearer.as_deref().filter(|bearer| !bearer.rights.admin)
     }
 
-    fn check(&self, allows: impl FnOnce(&Bearer) -> bool, what: std::fmt::Arguments) -> Result<()> {
-        if self.bearer.as_ref().is_some_and(|bearer| bearer.revoked.is_cancelled()) {
+    /// All of it goes by one catalog, the newest that is held. That may lack the token before `revoked` has been told.
+    fn check(&self, allows: impl FnOnce(&Rights, &Version) -> bool, what: std::fmt::Arguments) -> Result<()> {
+        let Some(bearer) = &self.bearer else { return Ok(()) };
+        let now = (bearer.catalog)();
+        let Some(token) = now.catalog.tokens.get(&bearer.name).filter(|token| token.created == bearer.created) else {
             return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has been revoked"));
-        }
+        };
         if self.time_left() == Some(Duration::ZERO) {
             return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has expired").hint("Get a new one."));
         }
-        let Some(bearer) = self.limited().filter(|bearer| !allows(bearer)) else { return Ok(()) };
+        if token.rights.admin || allows(&token.rights, &now) {
+            return Ok(());
+        }
         Err(Error::new(Kind::Forbidden, "forbidden", format!("the token \"{}\" may not {what}", bearer.name)))
     }
 }
@@ -582,6 +603,21 @@ mod tests {
         };
         assert_eq!(["a", "b", "c"].map(open_all).map(|open| open.len()), [4, 2, 0]);
         assert_eq!(open_all("c").len(), 4);
+    }
+
+    #[test]
+    fn revoked_token_gets_403() {
+        let rights = Rights { subscribe: vec!["v".into()], ..Rights::default() };
+        let token = Token { digest: digest("role"), rights, expires: None, created: CatalogVersion(1) };
+        let mut version = Version::default();
+        version.catalog =
+            Catalog { version: CatalogVersion(1), tokens: [("role".into(), token)].into(), ..Catalog::default() };
+        // The held catalog lacks the token, and `find` has not met that catalog yet.
+        let access = Access::new(None, None, 1 << 30, ClusterClock::new(Clock::System), Arc::new(Arc::default));
+        let grant = Grant { bearer: access.find(&version, Some(&digest("role"))), ..Grant::default() };
+        for check in [grant.may_read("v"), grant.may_ingest("t"), grant.is_valid()] {
+            assert_eq!(check.unwrap_err().kind, Kind::Unauthorized);
+        }
     }
 
     #[test]

@@ -48,7 +48,7 @@ pub(super) async fn ingest(
         let length = upload.length;
         let admit = async {
             let (destination, format) = (destination?, format(&headers)?);
-            Ok((gateway.admit(destination, &grant.qualify(&client.to_string()), length).await?, format))
+            Ok((gateway.admit(destination, &grant, &grant.qualify(&client.to_string()), length).await?, format))
         };
         match admit.await {
             Ok((mut admission, format)) => {

@@ -64,7 +64,10 @@ async fn respond(
             }
             statements if values.is_empty() => session.run_script(statements).await?,
             statements => match &statements[..] {
-                [statement] if !statement.is_ddl() => session.run(statement, values).await?,
+                [statement] if !statement.is_ddl() => {
+                    statement.check_takes(values.len())?;
+                    session.run(statement, values).await?
+                }
                 _ => return Err(super::invalid("`params` is for one statement, which is no DDL")),
             },
         },

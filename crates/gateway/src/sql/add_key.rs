@@ -59,6 +59,7 @@ impl Session {
             repeated_keys: RepeatedKeys::ByOrder(Vec::new()),
             omitted: Vec::new(),
             random: Vec::new(),
+            now: Default::default(),
         };
         self.write_later(running, &after, write, Some(batches)).await.map(drop).map_err(|error| match error.sqlstate {
             "23505" => crate::Error { message: format!("two rows of \"{}\" have the same key", table.name), ..error }

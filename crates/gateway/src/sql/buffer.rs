@@ -12,12 +12,13 @@ use foldhash::fast::RandomState;
 use freshet_delivery::Version;
 use freshet_limits::Claim;
 use freshet_live::common_lookup;
-use freshet_plan::{Catalog, Plan, Table, Type};
+use freshet_plan::{Catalog, Plan, Table, Type, Value};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::lookup::IndexLayout;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, value_at, varint};
+use freshet_scalar::Program;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -80,6 +81,8 @@ pub(super) struct TableWrites {
     pub version: Arc<Version>,
     /// The earliest epoch at which an [`Expected`] row was read.
     pub read: Option<Epoch>,
+    /// The earliest time at which one of those rows expires.
+    pub expires: Option<Timestamp>,
     log: Vec<u8>,
     /// Each key's hash, and where its last record begins.
     latest: HashTable<(u64, usize)>,
@@ -111,6 +114,7 @@ impl TableWrites {
         TableWrites {
             version,
             read: None,
+            expires: None,
             log: Vec::new(),
             latest: HashTable::new(),
             hasher: RandomState::default(),
@@ -132,11 +136,15 @@ impl TableWrites {
         self.position(key).is_some()
     }
 
-    /// A key that was written before keeps what was expected of it then.
+    /// Whether the transaction has written the key, and already depends on its stored row.
+    pub fn expects(&self, key: &[u8]) -> bool {
+        self.get(key).is_some_and(|record| record.expected != Expected::Anything)
+    }
+
+    /// A key keeps the first thing that was expected of it.
     pub fn push(&mut self, mut record: Record) {
-        if let Some(earlier) = self.index(record.key, self.log.len()) {
-            record.expected = record_at(&self.log, earlier).expected;
-        }
+        let earlier = self.index(record.key, self.log.len()).map(|earlier| record_at(&self.log, earlier).expected);
+        record.expected = earlier.filter(|it| *it != Expected::Anything).unwrap_or(record.expected);
         record.write(&mut self.log);
     }
 
@@ -223,7 +231,7 @@ fn decode<'a>(mut records: impl Iterator<Item = Record<'a>>, types: &[Type]) -> 
     })
 }
 
-/// The relations that one query must not read just as they are stored.
+/// The relations that one query, or a subquery of its reader's policies, must not read just as they are stored.
 pub(super) type Overlays = BTreeMap<Source, Arc<Overlay>>;
 
 /// A table that the transaction has made, widened or written.
@@ -233,6 +241,8 @@ pub(super) struct Overlay {
     writes: Option<Arc<TableWrites>>,
     /// The only keys whose rows matter to the query, if its conditions list them.
     keys: Option<Vec<Vec<u8>>>,
+    /// The time by which its own rows expire.
+    now: Timestamp,
 }
 
 impl Overlay {
@@ -242,6 +252,7 @@ impl Overlay {
         own: &Catalog,
         stored: &Catalog,
         written: &BTreeMap<TableId, Arc<TableWrites>>,
+        now: Timestamp,
     ) -> Overlays {
         let overlay = |(source, _)| {
             let (Source::Table(id) | Source::Late(id)) = source else { return None };
@@ -251,9 +262,14 @@ impl Overlay {
             }
             let keys =
                 IndexLayout::of(own, source).and_then(|it| it.keys(&common_lookup(plan, source, &Default::default())));
-            Some((source, Arc::new(Overlay { table: table.clone(), writes, keys })))
+            Some((source, Arc::new(Overlay { table: table.clone(), writes, keys, now })))
         };
         sources(plan).into_iter().filter_map(overlay).collect()
+    }
+
+    /// The same for any query of the table.
+    pub fn whole(&self) -> Arc<Overlay> {
+        Arc::new(Overlay { table: self.table.clone(), writes: self.writes.clone(), keys: None, now: self.now })
     }
 
     /// These stored rows, without those that the transaction has replaced or deleted.
@@ -266,10 +282,17 @@ impl Overlay {
     /// The rows that the transaction adds to the remaining ones.
     pub fn rows(&self) -> Vec<Batch> {
         let types = super::stored::types_of(&self.table);
-        match (&self.writes, &self.keys) {
+        let rows: Vec<Batch> = match (&self.writes, &self.keys) {
             (Some(writes), Some(keys)) => writes.rows_of(keys.iter().map(Vec::as_slice), &types).collect(),
             (Some(writes), None) => writes.batches(Operation::Insert, &types).collect(),
             (None, _) => Vec::new(),
-        }
+        };
+        let Some(expiry) = &self.table.expiry else { return rows };
+        let unexpired = |rows: Batch| {
+            let (times, _) = Program::compile(&expiry.time).evaluate(&rows.columns, rows.len());
+            let lasts = |row| !matches!(value_at(&times, row), Value::Int(time) if time < self.now.0);
+            rows.filter(&BooleanArray::from(Vec::from_iter((0..rows.len()).map(lasts))))
+        };
+        rows.into_iter().map(unexpired).collect()
     }
 }

@@ -4,6 +4,7 @@
 //! The coordinator refuses the batch if one of its keys may have been written since the transaction read it. It knows keys
 //! only by hashes, and not at all for a large batch or after a change of leader. So a refusal is checked against the rows
 //! themselves. If they are as the transaction saw them, the batch is offered again under locks. Otherwise it is 40001.
+//! Under `REPEATABLE READ` equal rows are not enough, since another transaction may have written one without changing it.
 //!
 //! A transaction that copies rows and then drops or truncates their table depends on all of that table's keys. A write by
 //! anybody else in between would be in neither the copy nor the original.
@@ -30,7 +31,7 @@ use super::stored::{KeySet, types_of};
 use super::write::{CONFLICT_TIME_MAX, WRITE_BYTES_MAX};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
-use crate::ingest::{add_keys, encode_slices};
+use crate::ingest::{STATEMENT_KEYS_MAX, add_keys, encode_slices, hash_key};
 use crate::{Error, EventTimes, FUTURE_MAX, Result, pack};
 
 /// How often a commit with DDL tells the coordinator that it is still running.
@@ -46,6 +47,9 @@ pub(super) struct Commit {
     upload: Upload,
     /// The rows that it depends on are known to have been as expected at this epoch.
     read: Option<Epoch>,
+    /// When the first of those rows expires.
+    expires: Option<Timestamp>,
+    snapshot: Option<Epoch>,
     first_conflict: Option<Instant>,
     lock: Option<LockGuard>,
     /// Whether the batch is with the coordinator, and has no verdict yet.
@@ -89,6 +93,10 @@ impl Session {
                 Some(Part { id, table: catalog.tables.get(&id)?.clone(), writes, times: EventTimes::default() })
             };
             let parts: Vec<_> = transaction.tables.into_iter().filter_map(part).collect();
+            if self.grant.reader().is_some() && !transaction.has_confirmed_catalog {
+                self.gateway.delivery.catalogs().confirmed().await?;
+            }
+            parts.iter().try_for_each(|part| self.grant.may_ingest(&part.table.name))?;
             let discarded = |(id, read)| {
                 let schema = own.as_ref().filter(|schema| schema.stored.catalog.tables.contains_key(&id))?;
                 schema.discards(id).then(|| Discarded {
@@ -100,7 +108,7 @@ impl Session {
             let discarded = transaction.sources.into_iter().filter_map(discarded).collect();
             let ddl = transaction.ddl.zip(own.as_ref());
             let ddl = ddl.map(|(ddl, schema)| (ddl.statements().cloned().collect(), Scope::of(&ddl, schema).into()));
-            self.apply(running, ddl, parts, discarded).await?;
+            self.apply(running, ddl, parts, discarded, settings.snapshot()).await?;
         }
         settings.apply(&Control::Commit)?;
         self.settings = settings;
@@ -113,6 +121,7 @@ impl Session {
         ddl: Option<(Arc<[Statement]>, Arc<Scope>)>,
         mut parts: Vec<Part>,
         discarded: Vec<Discarded>,
+        snapshot: Option<Epoch>,
     ) -> Result<()> {
         if parts.is_empty() && discarded.is_empty() {
             let Some((ddl, scope)) = ddl else { return Ok(()) };
@@ -130,6 +139,8 @@ impl Session {
             running: running.clone(),
             runner: rand::random(),
             read: parts.iter().filter_map(|part| part.writes.read).chain(discarded.iter().map(|it| it.read)).min(),
+            expires: parts.iter().filter_map(|part| part.writes.expires).min(),
+            snapshot,
             parts,
             discarded,
             upload,
@@ -193,7 +204,7 @@ fn encode(parts: &mut [Part], horizon: Timestamp) -> Upload {
         for operation in [Operation::Delete, Operation::Insert] {
             let mut write = pack(*id, table, operation, Vec::new(), horizon);
             for rows in own.batches(operation, &types) {
-                add_keys(&mut keys, table, &rows.columns);
+                add_keys(&mut keys, table, &rows.columns, STATEMENT_KEYS_MAX);
                 times.add(table, &rows.columns);
                 write.slices.extend(encode_slices(&rows.columns));
             }
@@ -288,27 +299,30 @@ impl Commit {
             }
             // A transaction that has lost should not hold others up, so the first look is without locks.
             let began = Instant::now();
-            self.read = Some(self.compare(self.running.gateway().newest_epoch().await?).await?);
+            let newest = self.running.gateway().newest_epoch().await?;
+            self.compare(newest).await?;
             self.lock = self.running.lock(self.checked_keys(), vec![Route::default_team()], began.elapsed()).await?;
-            if let Some(lock) = &self.lock {
-                self.read = Some(self.compare(lock.epoch).await?);
+            if let Some(epoch) = self.lock.as_ref().map(|lock| lock.epoch) {
+                self.compare(epoch).await?;
             }
         }
-        Ok(self.read.map(|epoch| Read { epoch, lock: self.lock.as_ref().map(|lock| lock.id) }))
+        Ok(self.read.map(|epoch| Read { epoch, expires: self.expires, lock: self.lock.as_ref().map(|lock| lock.id) }))
     }
 
-    /// Fails unless the stored rows are as expected. Each was so at some time from the returned epoch on.
-    async fn compare(&self, least: Epoch) -> Result<Epoch> {
+    /// Fails unless the stored rows are as expected. Each was so at some time from `least` on, which the next offer says.
+    async fn compare(&mut self, least: Epoch) -> Result<()> {
+        let unanswered = |_| Error::unavailable("no coordinator answered, and nothing was applied");
         let (uplink, writer) = (&self.running.gateway().uplink, self.upload.batch.writer.unwrap_or_default());
         for Discarded { id, name, read } in &self.discarded {
             let last = uplink.last_write_of_others(vec![(*id, Keys::Any)], writer).await;
-            if last.map_err(|_| Error::unavailable("no coordinator answered, and nothing was applied"))? > *read {
+            if last.map_err(unanswered)? > *read {
                 let why =
                     format!("others have written to \"{name}\" after it was read, and its DDL would discard that");
                 return Err(conflict(&why)
                     .hint("Nothing was applied. Run the transaction again once the table's writers have paused."));
             }
         }
+        let mut expires = None;
         for Part { id, table, writes, .. } in self.parts.iter().filter(|part| part.writes.read.is_some()) {
             let own = writes.clone();
             let list = move || {
@@ -316,20 +330,35 @@ impl Commit {
                 Ok(Arc::new(checked.map(|record| record.key.into()).collect::<KeySet>()))
             };
             let keys = self.running.compute(list).await?;
+            if let Some(snapshot) = self.snapshot {
+                for hashes in Vec::from_iter(keys.iter().map(|key| hash_key(key))).chunks(STATEMENT_KEYS_MAX) {
+                    if uplink.last_rival_write(*id, hashes.to_vec()).await.map_err(unanswered)? > snapshot {
+                        return Err(conflict(&format!(
+                            "others have written a row of \"{}\" that it writes",
+                            table.name
+                        )));
+                    }
+                }
+            }
             let stored = match self.running.stored(&writes.version, (*id, keys), &[], (least, None)).await {
                 Err(error) if error.kind == crate::Kind::NotFound => return Err(altered(&table.name)),
                 stored => stored?,
             };
+            expires = expires.into_iter().chain(stored.expires).min();
             let own = writes.clone();
             let compare = move || {
                 let found = |key| stored.digests.get(key).map_or(Expected::Absent, |digest| Expected::Row(*digest));
                 Ok(own.outcome().all(|it| it.expected == Expected::Anything || it.expected == found(it.key)))
             };
             if !self.running.compute(compare).await? {
-                return Err(conflict(&format!("others have changed a row of \"{}\" that it changes", table.name)));
+                return Err(conflict(&format!(
+                    "others have changed a row of \"{}\" that it changes, or the row has expired",
+                    table.name
+                )));
             }
         }
-        Ok(least)
+        (self.read, self.expires) = (Some(least), expires);
+        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use arrow::array::ArrayRef;
 use freshet_plan::{Column, Op, Plan, Relation, Table};
+use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_sql::{RepeatedKeys, Write};
@@ -25,13 +26,18 @@ pub struct CopyIn {
 }
 
 enum Way {
-    /// Whole rows that are alone in their transaction are ingested as they are decoded.
+    /// Rows that are alone in their transaction, and replace others unseen, are ingested as they are decoded.
     Direct(Box<Admission>),
     /// Any others are decoded first, and are then written like those of an `INSERT`.
     Collected(Room),
 }
 
 impl CopyIn {
+    /// What the table's defaults are to read as `now()`.
+    pub fn now(&self) -> Timestamp {
+        self.write.now
+    }
+
     /// Makes room for so many bytes of data in all.
     pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
         match &mut self.way {
@@ -44,7 +50,8 @@ impl CopyIn {
 impl Session {
     /// Begins to copy into these columns of a table, or into all that are not generated if none are named.
     pub async fn begin_copy(&mut self, name: &str, columns: &[String]) -> Result<CopyIn> {
-        let schema = self.schema(&self.start()?, true).await?;
+        let running = self.start()?;
+        let schema = self.schema(&running, true).await?;
         let (catalog, operation) = (schema.catalog(), Operation::Insert);
         let name = freshet_sql::resolve_name(catalog, &self.settings.search_path(), name)?;
         let name = catalog.whole_name(&name);
@@ -57,6 +64,9 @@ impl Session {
         check_target(catalog, id, operation)?;
         let table = &catalog.tables[&id];
         let columns = named_columns(table, columns)?;
+        let (epoch, now) = self.begin_write(&running, &schema).await?;
+        drop(running);
+        self.note_time_of_defaults(table, epoch);
         let omitted = table
             .live_columns()
             .filter(|(at, column)| table.key.is_some() && !columns.contains(column) && !table.is_generated(*at));
@@ -67,11 +77,15 @@ impl Session {
             repeated_keys: RepeatedKeys::LastWins,
             omitted: omitted.map(|(at, _)| at).collect(),
             random: Vec::new(),
+            now,
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;
-        let way = if self.is_alone() && write.omitted.is_empty() {
+        let reads_rows = !write.omitted.is_empty()
+            || self.settings.snapshot().is_some()
+            || self.may_meet_hidden_rows(&schema, &write)?;
+        let way = if self.is_alone() && !reads_rows {
             let destination = Destination { table: name.into(), operation, sequence: None };
-            let admission = self.gateway.admit(destination, &self.client, 0).await?;
+            let admission = self.gateway.admit(destination, &self.grant, &self.client, 0).await?;
             if admission.table().1.columns != table.columns {
                 return Err(table_changed(name));
             }

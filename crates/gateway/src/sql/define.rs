@@ -447,5 +447,17 @@ pub(super) fn row_security_notices(old: &Catalog, new: &Version) -> Vec<String> 
              Use CREATE POLICY, or ALTER TABLE .. DISABLE ROW LEVEL SECURITY"
         )
     };
-    new.catalog.row_security.keys().filter(is_newly_shut).map(notice).collect()
+    let is_newly_withheld = |(id, view): &(&ViewId, &View)| {
+        !old.is_named(Relation::View(**id))
+            && new.catalog.is_named(Relation::View(**id))
+            && new.catalog.is_withheld(Relation::View(**id))
+            && new.catalog.is_read_by_pattern(&view.name)
+    };
+    let withheld = new.catalog.views.iter().filter(is_newly_withheld).map(|(_, View { name, .. })| {
+        format!(
+            "\"{name}\" reads a protected relation, so no right with a * reaches it. \
+             Use CREATE POLICY, GRANT, or ALTER TABLE .. DISABLE ROW LEVEL SECURITY"
+        )
+    });
+    new.catalog.row_security.keys().filter(is_newly_shut).map(notice).chain(withheld).collect()
 }

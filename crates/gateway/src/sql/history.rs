@@ -38,7 +38,7 @@ impl Retentions {
                         "replacing view \"{view}\" would lose the rows that are past the {limit} of \"{}\"",
                         table.name
                     );
-                    let hint = "If it may lose them, write WITH (history = 'discard') before AS. \
+                    let hint = "If it may lose them, write WITH (history = 'discard') before the AS of the newer view. \
                                 To keep them, give the new query another name. \
                                 If only the session's time zone has changed, give the view's own in WITH (timezone = ..).";
                     let error = Error::new(Kind::Invalid, Condition::NOT_IN_PREREQUISITE_STATE.code, message);

@@ -10,6 +10,7 @@ use freshet_rows::value_at;
 use freshet_sql::{LiveSelect, Select};
 
 use super::buffer::Overlays;
+use super::select::sources;
 use super::snapshot::Moment;
 use super::{Rows, Running};
 use crate::access::PolicyInputs;
@@ -23,11 +24,12 @@ impl Running {
     pub(super) async fn select_as_member(
         &self,
         (version, subqueries): (&Arc<Version>, &[LiveSelect]),
-        query: (Select, Overlays),
+        mut query: (Select, Overlays),
         min_epoch: Epoch,
         mut pinned: Option<Sealed>,
         moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
+        let overlays = split_overlays(&mut query);
         let plans = Vec::from_iter(subqueries.iter().map(|subquery| &subquery.plan).chain([&query.0.plan]));
         let mut reading = self.gateway().reading(version, &plans, min_epoch).await?;
         reading.needs_time |= moment.is_some();
@@ -37,7 +39,7 @@ impl Running {
                 at = reading.epoch(pinned.as_ref()) => at?,
                 error = self.gateway().until_stopped(&version.catalog, &reading.sources) => return Err(error),
             };
-            if let Some(members) = self.read_members(version, subqueries, &at).await? {
+            if let Some(members) = self.read_members(version, (subqueries, &overlays), &at).await? {
                 let member = self.with_policy_inputs(PolicyInputs::Read(members.into()));
                 let rows = member.select_as_is(version, query.clone(), least, Some(at.clone()), moment).await?;
                 if rows.epoch == at.epoch {
@@ -53,33 +55,51 @@ impl Running {
     async fn read_members(
         &self,
         version: &Arc<Version>,
-        subqueries: &[LiveSelect],
+        (subqueries, overlays): (&[LiveSelect], &Overlays),
         at: &Sealed,
     ) -> Result<Option<Members>> {
         let (author, mut members) = (self.with_policy_inputs(PolicyInputs::BeingRead), Members::default());
-        for LiveSelect { plan, columns, .. } in subqueries {
-            let select = Select { plan: plan.clone(), columns: columns.clone(), order: Vec::new() };
-            let read = async {
-                let mut rows =
-                    author.select_as_is(version, (select, Overlays::new()), at.epoch, Some(at.clone()), None).await?;
-                let mut values = Vec::new();
-                while values.len() <= MEMBERS_MAX
-                    && let Some(batch) = rows.next().await?
-                {
-                    values.extend((0..batch.len()).map(|row| value_at(&batch.columns[0], row)));
-                }
-                Ok::<_, Error>((rows.epoch == at.epoch).then_some(values))
-            };
-            match read.await {
-                Ok(Some(values)) => members.insert(plan.clone(), values),
-                Ok(None) => return Ok(None),
-                // The error may quote a row that she must not see. Without its result, the policy passes no rows.
-                Err(error) if error.sqlstate.starts_with("22") => {}
-                Err(error) => return Err(error),
+        for subquery in subqueries {
+            let own = Overlays::from_iter(overlays.get(&subquery.source).map(|it| (subquery.source, it.whole())));
+            let rows = author.select_as_is(version, (as_query(subquery), own), at.epoch, Some(at.clone()), None).await;
+            if rows.as_ref().is_ok_and(|rows| rows.epoch != at.epoch) {
+                return Ok(None);
             }
+            add_members(&mut members, subquery, rows).await?;
         }
-        check_size(&members).map(|()| Some(members))
+        Ok(Some(members))
     }
+}
+
+/// Leaves a query only the overlays of what it reads itself, and returns all that it had.
+fn split_overlays((select, overlays): &mut (Select, Overlays)) -> Overlays {
+    let (all, read) = (overlays.clone(), sources(&select.plan));
+    overlays.retain(|source, _| read.iter().any(|(it, _)| it == source));
+    all
+}
+
+pub(super) fn as_query(subquery: &LiveSelect) -> Select {
+    Select { plan: subquery.plan.clone(), columns: subquery.columns.clone(), order: Vec::new() }
+}
+
+/// Adds the result of one subquery.
+pub(super) async fn add_members(members: &mut Members, subquery: &LiveSelect, rows: Result<Rows>) -> Result<()> {
+    let read = async {
+        let (mut rows, mut values) = (rows?, Vec::new());
+        while values.len() <= MEMBERS_MAX
+            && let Some(batch) = rows.next().await?
+        {
+            values.extend((0..batch.len()).map(|row| value_at(&batch.columns[0], row)));
+        }
+        Ok::<_, Error>(values)
+    };
+    match read.await {
+        Ok(values) => members.insert(subquery.plan.clone(), values),
+        // The error may quote a row that she must not see. Without its result, the policy passes no rows.
+        Err(error) if error.sqlstate.starts_with("22") => {}
+        Err(error) => return Err(error),
+    }
+    check_size(members)
 }
 
 pub(crate) fn check_size(members: &Members) -> Result<()> {

@@ -18,6 +18,7 @@ mod point;
 mod policy_indexes;
 mod pools;
 mod reader;
+mod replaced;
 mod replan;
 mod rights;
 mod rows;
@@ -337,18 +338,22 @@ impl Session {
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
         let reader = grant.clone();
         let bind = move |environment: &Environment| {
-            let mut command = environment.bind(catalog.catalog(), &statement, &parameters)?;
+            let (mut command, named) = environment.bind_with_reads(catalog.catalog(), &statement, &parameters)?;
             permit(&reader, catalog.catalog(), &command)?;
             if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &mut command {
                 catalog.resolve_views(plan);
             }
-            Ok(command)
+            Ok((command, named))
         };
         self.transaction.check_unaltered(&version.catalog)?;
-        let now = gateway.uplink.now();
-        let (command, settings) = running.compute(move || in_session(&grant, settings, now, bind)).await?;
+        let (epoch_of_now, now) = match tag {
+            "INSERT" | "UPDATE" | "DELETE" => self.begin_write(running, schema).await?,
+            _ => Default::default(),
+        };
+        let ((command, named), settings) = running.compute(move || in_session(&grant, settings, now, bind)).await?;
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             self.check_readable(schema, plan).await?;
+            self.check_plain_views(schema, named)?;
         }
         let rows = match command {
             Command::Select(select) => {
@@ -366,6 +371,7 @@ impl Session {
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
                 refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
+                self.note_time_of_defaults(&schema.catalog().tables[&write.table], epoch_of_now);
                 if !self.is_alone() {
                     return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
                 }

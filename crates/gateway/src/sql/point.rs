@@ -140,7 +140,7 @@ impl<'a> Parts<'a> {
         shape
     }
 
-    /// `None` unless each value is plainly one of its column's type.
+    /// `None` unless each value is plainly one of its column's type, and the last parameter is used.
     fn conditions(&self, columns: &[(usize, Type)], parameters: &[Parameter]) -> Option<Vec<Condition>> {
         let condition = |((_, written), &(column, ty)): (&(_, Written), &(usize, Type))| {
             let parse = |text| freshet_scalar::parse(text, ty).ok();
@@ -162,6 +162,8 @@ impl<'a> Parts<'a> {
             let value = value.filter(|value| !matches!(value, Value::Text(text) if text.ends_with(' ')))?;
             Some(Condition { column, test: Test::OneOf(vec![Codec::keys(&[ty]).encode_values(&[value])]) })
         };
+        let is_last = |(_, written): &(_, Written)| *written == Written::Parameter(parameters.len());
+        (parameters.is_empty() || self.conditions.iter().any(is_last)).then_some(())?;
         self.conditions.iter().zip(columns).map(condition).collect()
     }
 }
@@ -294,7 +296,7 @@ impl Session {
             }
         };
         let Template { select, full, query, source, columns } = &*template;
-        self.grant.may_read(catalog.describe((*source).into()).0).ok()?;
+        self.grant.may_read_relation(catalog, (*source).into()).ok()?;
         self.grant.policy_subqueries(catalog, [*source]).is_empty().then_some(())?;
         // The template's query is for those who see all rows. A row filter must fit into the conditions of the lookup.
         let query = match self.grant.row_filter(catalog, *source) {

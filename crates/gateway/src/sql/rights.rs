@@ -9,10 +9,7 @@ use crate::{Error, Grant, Kind, Result};
 
 pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Result<()> {
     let may_read = |plan: &Plan| {
-        sources(plan).into_iter().try_for_each(|(source, _)| match source {
-            Source::View(id) => grant.may_read(&catalog.views[&id].name),
-            Source::Table(id) | Source::Late(id) => grant.may_read(&catalog.tables[&id].name),
-        })
+        sources(plan).into_iter().try_for_each(|(source, _)| grant.may_read_relation(catalog, source.into()))
     };
     grant.is_valid()?;
     match command {

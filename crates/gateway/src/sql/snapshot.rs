@@ -1,17 +1,17 @@
 //! `REPEATABLE READ`: all queries of a transaction see the epoch and the `now()` of its first one, and its own writes.
-//! The query of an `UPDATE`, a `DELETE` or an `INSERT` counts as one.
+//! Any write counts as one.
 //!
 //! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards
 //! it reads a newer one. That is as good only if nobody else has written what it reads in between,
 //! and otherwise it fails with 40001.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use freshet_delivery::{Route, Version};
 use freshet_live::{EncodedRowFilter, common_lookup, visible_through};
-use freshet_plan::{Catalog, Op, Plan, Relation};
+use freshet_plan::{Catalog, Op, Plan, Relation, Table, Type};
 use freshet_protocol::gateway::{Keys, Sealed};
 use freshet_protocol::results::{Question, Source};
 use freshet_protocol::{Epoch, TableId, Timestamp};
@@ -34,6 +34,13 @@ use crate::{Error, Result};
 /// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
 
+/// A write's `now()` is no further behind the cluster's clock than this, even if no epoch has been sealed for long.
+const PRESENT_AGE_MAX: Duration = Duration::from_secs(2);
+/// If no epoch is sealed for this long, a snapshot is taken without regard to forks.
+const UNSKIPPED_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Unasked, the workers keep an epoch for longer than this.
+const KEPT_UNASKED: Duration = Duration::from_millis(300);
+
 /// Has every team keep this epoch readable, for as long as it runs and they are willing to.
 async fn keep(uplink: Uplink, epoch: Epoch) {
     loop {
@@ -42,6 +49,16 @@ async fn keep(uplink: Uplink, epoch: Epoch) {
         let asked = join_all(teams.iter().map(|team| team.ask(Question::Keep { epoch })));
         _ = join(timeout(KEEP_INTERVAL, asked), sleep(KEEP_INTERVAL)).await;
     }
+}
+
+/// While there are forks, has the leader seal an epoch that they do not skip, so that a snapshot can have their views too.
+async fn unskipped_epoch(uplink: &Uplink) -> Option<Sealed> {
+    let has_forks = uplink.cluster().status()?.teams.iter().any(|team| team.name.is_fork());
+    let sealed = async {
+        let epoch = uplink.unskipped_epoch().await.ok()?;
+        Some(uplink.until(|cluster| cluster.at_or_after(epoch)).await)
+    };
+    if has_forks { timeout(UNSKIPPED_WAIT_MAX, sealed).await.ok()? } else { None }
 }
 
 /// What the passing of time would change, as it was at the snapshot.
@@ -106,14 +123,28 @@ pub(super) struct KeptSnapshot {
 }
 
 impl KeptSnapshot {
+    fn check_unreplaced(&self, read: impl IntoIterator<Item = Relation>, now: &Catalog) -> Result<()> {
+        match read.into_iter().any(|it| self.may_be_successor(it, now)) {
+            true => Err(out_of_date("replaced or truncated something that it reads")),
+            false => Ok(()),
+        }
+    }
+
     /// Whether others may have put the relation in the place of one that the transaction knows. `TRUNCATE` and
     /// `CREATE OR REPLACE` do that, and the old rows are gone. The successor may have been renamed since.
     fn may_be_successor(&self, relation: Relation, now: &Catalog) -> bool {
         let then = &self.first.catalog;
-        let is_known = |it: Relation| then.defined_in(it).is_some() && !then.is_staged(it);
-        let is_gone = |it: Relation| now.defined_in(it).is_none();
+        let is_known = |it: Relation| has(then, it) && !then.is_staged(it);
+        let is_gone = |it: Relation| then.defined_in(it).is_some() && now.defined_in(it).is_none();
         self.first.find(now.describe(relation).0).is_some_and(|old| old != relation)
             || !is_known(relation) && relations_of(then).any(is_gone)
+    }
+}
+
+fn has(catalog: &Catalog, relation: Relation) -> bool {
+    match relation {
+        Relation::Table(id) => catalog.tables.contains_key(&id),
+        Relation::View(id) => catalog.views.contains_key(&id),
     }
 }
 
@@ -123,6 +154,61 @@ fn relations_of(catalog: &Catalog) -> impl Iterator<Item = Relation> {
 }
 
 impl Session {
+    fn snapshot(&self) -> Option<(Epoch, &KeptSnapshot)> {
+        self.settings.snapshot().zip(self.kept.as_ref())
+    }
+
+    /// The snapshot's epoch and `now()`, or else those of the newest epoch that this gateway knows.
+    pub(super) fn present(&self) -> (Epoch, Timestamp) {
+        let cluster = self.gateway.uplink.cluster();
+        let newest = cluster.newest().unwrap_or_default();
+        let time = cluster.current_until(&newest).max(self.gateway.uplink.now() - PRESENT_AGE_MAX);
+        self.snapshot().map_or((newest.epoch, time), |(epoch, kept)| (epoch, kept.moment.now(time)))
+    }
+
+    /// Takes the snapshot if a write is the first to need it. Gives the [`Session::present`] for the write's defaults.
+    pub(super) async fn begin_write(&mut self, running: &Running, schema: &Schema) -> Result<(Epoch, Timestamp)> {
+        if self.settings.is_repeatable_read() && self.settings.snapshot().is_none() && !self.is_alone() {
+            self.sync().await?;
+            let plan = Plan { op: Op::Now, inputs: Vec::new(), types: vec![Type::TimestampTz] };
+            let now = Select { plan, columns: Vec::new(), order: Vec::new() };
+            Box::pin(self.query(running, schema, now, self.min_epoch)).await?;
+        }
+        Ok(self.present())
+    }
+
+    /// Keeps later statements from having an earlier `now()` than the one that a table's defaults got from this epoch.
+    pub(super) fn note_time_of_defaults(&mut self, table: &Table, epoch: Epoch) {
+        if table.has_default_of_now() {
+            self.follow(epoch);
+        }
+    }
+
+    /// While the guard is held, a slow write's epoch stays readable, so that it can look up when its rows expire.
+    pub(super) fn keep_for_expiry(&self, table: &Table) -> Option<DropGuard> {
+        table.expiry.as_ref()?;
+        let (uplink, epoch, ended) =
+            (self.gateway.uplink.clone(), self.gateway.delivery.visible().epoch, CancellationToken::new());
+        tokio::spawn(ended.clone().run_until_cancelled_owned(async move {
+            sleep(KEPT_UNASKED).await;
+            keep(uplink, epoch).await;
+        }));
+        Some(ended.drop_guard())
+    }
+
+    /// The snapshot's epoch or a recent one, for a query that is to be pinned to it.
+    pub(super) fn sealed_at(&self, epoch: Epoch) -> Option<Sealed> {
+        let kept = self.kept.as_ref().and_then(|kept| kept.sealed.clone());
+        kept.into_iter().chain(self.gateway.uplink.cluster().at_or_after(epoch)).find(|at| at.epoch == epoch)
+    }
+
+    /// Fails if a statement with these `named` relations reads a plain view that others have replaced since the snapshot.
+    pub(super) fn check_plain_views(&self, schema: &Schema, named: Vec<Relation>) -> Result<()> {
+        let (Some((_, kept)), stored) = (self.snapshot(), &schema.stored.catalog) else { return Ok(()) };
+        let is_plain = |it: &Relation| matches!(it, Relation::View(id) if stored.views.get(id).is_some_and(|view| view.materialized.is_none()));
+        kept.check_unreplaced(schema.catalog().relations_behind(named).into_iter().filter(is_plain), stored)
+    }
+
     /// As [`Session::select`], but the first query of a transaction takes its snapshot, if it is to have one.
     pub(super) async fn query(
         &mut self,
@@ -138,9 +224,11 @@ impl Session {
         // The query may take longer than the workers keep its epoch unasked.
         let moment = Arc::new(Moment::default());
         self.keep_snapshot(version, &moment, self.gateway.delivery.visible().epoch);
-        let reads_nothing = sources(&select.plan).is_empty();
-        let overlays = self.transaction.overlays(schema, &select.plan);
-        let rows = running.select(version, (select, overlays), min_epoch, None, Some(&moment)).await?;
+        let pinned = if self.settings.is_in_transaction() { unskipped_epoch(&self.gateway.uplink).await } else { None };
+        let min_epoch = pinned.as_ref().map_or(min_epoch, |at| at.epoch.max(min_epoch));
+        let reads_nothing = sources(&select.plan).is_empty() && pinned.is_none();
+        let overlays = self.overlays(running, schema, &select.plan);
+        let rows = running.select(version, (select, overlays), min_epoch, pinned, Some(&moment)).await?;
         // A query that reads nothing has the epoch of the default team, which may be far behind the other teams.
         let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
         let epoch = rows.epoch.max(newest.unwrap_or_default());
@@ -172,26 +260,21 @@ impl Session {
         select: Select,
         min_epoch: Epoch,
     ) -> Result<Rows> {
-        let (version, overlays) = (&schema.stored, self.transaction.overlays(schema, &select.plan));
-        let (Some(epoch), Some(kept)) = (&self.settings.snapshot(), &self.kept) else {
+        let (version, overlays) = (&schema.stored, self.overlays(running, schema, &select.plan));
+        let Some((epoch, kept)) = self.snapshot() else {
             return running.select(version, (select, overlays), min_epoch, None, None).await;
         };
-        let relations: Vec<Relation> =
-            stored_sources(&select.plan, version).into_iter().map(|(source, _)| source.into()).collect();
-        let behind = version.catalog.relations_behind(relations.iter().copied());
-        if behind.iter().any(|it| kept.may_be_successor(*it, &version.catalog)) {
-            return Err(out_of_date("replaced or truncated something that it reads"));
-        }
+        let mut read = Vec::from_iter(stored_sources(&select.plan, version).into_iter().map(|(source, _)| source));
+        read.extend(running.grant().policy_subqueries(&version.catalog, read.clone()).iter().map(|it| it.source));
+        let relations: Vec<Relation> = read.iter().map(|source| (*source).into()).collect();
+        kept.check_unreplaced(version.catalog.relations_behind(relations.iter().copied()), &version.catalog)?;
         let tables = tables_behind(&version.catalog, relations.iter().copied());
-        let existed = |at: &Sealed, relation: &Relation| match relation {
-            Relation::Table(_) => version.catalog.defined_in(*relation).is_some_and(|it| it <= at.catalog.version),
-            Relation::View(id) => {
-                version.catalog.version <= at.catalog.version
-                    && Route::of(&version.catalog, Source::View(*id)).readable_at(at).is_ok()
-            }
+        let existed = |at: &Sealed, source: &Source| {
+            version.catalog.defined_in((*source).into()).is_some_and(|it| it <= at.catalog.version)
+                && Route::of(&version.catalog, *source).readable_at(at).is_ok()
         };
-        let pinned = kept.sealed.clone().filter(|at| relations.iter().all(|it| existed(at, it)));
-        let least = if tables.is_empty() { min_epoch } else { min_epoch.max(*epoch) };
+        let pinned = kept.sealed.clone().filter(|at| read.iter().all(|it| existed(at, it)));
+        let least = if tables.is_empty() { min_epoch } else { min_epoch.max(epoch) };
         let lookup = match relations[..] {
             [Relation::Table(id)] => {
                 Some((Source::Table(id), common_lookup(&select.plan, Source::Table(id), &Default::default())))
@@ -206,14 +289,14 @@ impl Session {
         if relations.iter().any(may_miss_rows) {
             return Err(conflict("rows may have passed their retention since the snapshot"));
         }
-        if rows.epoch != *epoch && follows_clock(&version.catalog, &relations) {
-            return Err(conflict("since the snapshot, a view that depends on now() has moved on"));
+        if rows.epoch != epoch && read.iter().any(|source| follows_clock(&version.catalog, *source)) {
+            return Err(conflict("since the snapshot, something that depends on now() has moved on"));
         }
-        if rows.epoch != *epoch && !tables.is_empty() {
+        if rows.epoch != epoch && !tables.is_empty() {
             let keys = OptionFuture::from(lookup.map(|lookup| keys_read(running, version, lookup, rows.epoch))).await;
             let keys = keys.flatten().unwrap_or(Keys::Any);
             let read = tables.into_iter().map(|table| (table, keys.clone())).collect();
-            if self.gateway.uplink.last_write_of_others(read, self.writer).await? > *epoch {
+            if self.gateway.uplink.last_write_of_others(read, self.writer).await? > epoch {
                 return Err(out_of_date("written"));
             }
         }
@@ -221,19 +304,23 @@ impl Session {
     }
 }
 
-/// Whether any of these is a view that can change without a write, since it or a view behind it uses `now()`.
-fn follows_clock(catalog: &Catalog, relations: &[Relation]) -> bool {
-    let plan_of = |id| Some(&*catalog.views.get(id)?.materialized.as_ref()?.plan);
-    let views = catalog.views.keys().filter(|id| relations.contains(&Relation::View(**id)));
-    let (mut unvisited, mut seen): (Vec<&Plan>, _) = (views.filter_map(plan_of).collect(), BTreeSet::new());
-    while let Some(plan) = unvisited.pop() {
-        match &plan.op {
-            Op::Now => return true,
-            Op::View(id) if seen.insert(*id) => unvisited.extend(plan_of(id)),
-            _ => unvisited.extend(&plan.inputs),
-        }
+/// Whether a relation can change without a write, as by `now()`, an expiry or an idle watermark.
+fn follows_clock(catalog: &Catalog, source: Source) -> bool {
+    fn reads_now(plan: &Plan) -> bool {
+        plan.op == Op::Now || plan.inputs.iter().any(reads_now)
     }
-    false
+    catalog.relations_behind([source.into()]).into_iter().any(|relation| match relation {
+        Relation::View(id) => catalog.views[&id].materialized.as_ref().is_some_and(|view| reads_now(&view.plan)),
+        Relation::Table(id) => {
+            let table = &catalog.tables[&id];
+            table.expiry.is_some()
+                || match source {
+                    Source::Table(_) => false,
+                    Source::Late(_) => table.limit_of_past().is_some(),
+                    Source::View(_) => table.watermark.is_some_and(|watermark| watermark.idle.is_some()),
+                }
+        }
+    })
 }
 
 /// The keys of the only rows of a table that a lookup can find, if its conditions list them. Under a policy the reader must

@@ -6,15 +6,18 @@ use std::sync::Arc;
 
 use arrow::array::Array;
 use freshet_delivery::Version;
-use freshet_plan::{Expr, Function, Op, Plan, Table, Type};
+use freshet_plan::{Expr, Function, Op, Plan, Table, Type, Value};
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::lookup::is_comparable;
-use freshet_rows::{Batch, Codec, key_hash};
+use freshet_rows::{Batch, Codec, key_hash, value_at};
+use freshet_scalar::Program;
 use freshet_sql::Select;
 use futures::{StreamExt, stream};
 
 use super::Running;
+use super::buffer::Overlays;
+use crate::access::PolicyInputs;
 use crate::ingest::encode_keys;
 use crate::{Error, Kind, Result};
 
@@ -42,16 +45,31 @@ pub(super) struct Stored {
     pub digests: HashMap<Box<[u8]>, u64>,
     /// One of the watched columns in which one of the rows has a value.
     pub filled: Option<usize>,
+    /// The earliest time at which one of the rows expires.
+    pub expires: Option<Timestamp>,
     /// The epochs that were read. Each lookup may have had another.
     pub epochs: RangeInclusive<Epoch>,
 }
 
 impl Running {
-    /// Reads the rows of these keys that the statement's token may see. `least` and `pinned` choose the epoch, as they do
-    /// for [`Running::select`].
+    /// Reads the rows of these keys, also those that a policy hides. `at` has the least epoch and the pinned one, as for
+    /// [`Running::select`].
     pub(super) async fn stored(
         &self,
         version: &Arc<Version>,
+        keys: (TableId, Arc<KeySet>),
+        watched: &[usize],
+        at: (Epoch, Option<Sealed>),
+    ) -> Result<Stored> {
+        self.with_policy_inputs(PolicyInputs::BeingRead)
+            .visible_stored((version, &Overlays::new()), keys, watched, at)
+            .await
+    }
+
+    /// As [`Running::stored`], but only the rows that the statement's token may see. The overlays are for its policies.
+    pub(super) async fn visible_stored(
+        &self,
+        (version, overlays): (&Arc<Version>, &Overlays),
         (id, keys): (TableId, Arc<KeySet>),
         watched: &[usize],
         (least, pinned): (Epoch, Option<Sealed>),
@@ -59,21 +77,26 @@ impl Running {
         let table = &version.catalog.tables[&id];
         let (of_table, wanted, codec) = (table.clone(), keys.clone(), Codec::rows(&types_of(table)));
         let queries = self.compute(move || Ok(queries(id, &of_table, &wanted))).await?;
-        let start = |select| self.select(version, (select, Default::default()), least, pinned.clone(), None);
+        let start = |select| self.select(version, (select, overlays.clone()), least, pinned.clone(), None);
         let mut results = stream::iter(queries).map(start).buffer_unordered(LOOKUPS_AT_ONCE);
-        let (mut digests, mut filled, mut epochs) = (HashMap::new(), None, BTreeSet::new());
+        let (mut digests, mut filled, mut expires, mut epochs) = (HashMap::new(), None, None, BTreeSet::new());
         while let Some(mut rows) = results.next().await.transpose()? {
             epochs.insert(rows.epoch);
             while let Some(batch) = rows.next().await? {
                 let (found, encoded) = (encode_keys(table, &batch.columns), codec.encode(&batch.columns, batch.len()));
+                let expiries =
+                    table.expiry.as_ref().map(|it| Program::compile(&it.time).evaluate(&batch.columns, batch.len()).0);
                 for (row, key) in found.iter().enumerate().filter(|(_, key)| keys.contains(*key)) {
                     digests.insert(key.into(), key_hash(encoded.get(row)));
                     filled = filled.or(watched.iter().copied().find(|at| batch.columns[*at].is_valid(row)));
+                    if let Some(Value::Int(time)) = expiries.as_ref().map(|times| value_at(times, row)) {
+                        expires = expires.into_iter().chain([Timestamp(time)]).min();
+                    }
                 }
             }
         }
         let epochs = epochs.first().copied().unwrap_or(least)..=epochs.last().copied().unwrap_or(least);
-        Ok(Stored { digests, filled, epochs })
+        Ok(Stored { digests, filled, expires, epochs })
     }
 }
 

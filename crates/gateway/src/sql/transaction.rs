@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::Array;
-use freshet_plan::{Catalog, Plan, Table};
-use freshet_protocol::gateway::Sealed;
+use freshet_plan::{Catalog, Plan, Relation, Table};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId};
@@ -20,7 +19,7 @@ use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites};
 use super::commit::altered;
 use super::schema::{Ddl, Schema};
 use super::select::sources;
-use super::stored::{KeySet, keys_of, types_of, would_erase};
+use super::stored::{KeySet, Stored, keys_of, types_of, would_erase};
 use super::write::{reads_its_target, relations_read, tables_behind};
 use super::{Outcome, Running, Session};
 use crate::ingest::{check_target, encode_keys};
@@ -67,13 +66,6 @@ impl Transaction {
         self.tables.values().map(|writes| writes.bytes()).sum::<usize>() + self.steps.len() * size_of::<Step>()
     }
 
-    pub fn overlays(&self, schema: &Schema, plan: &Plan) -> Overlays {
-        match self.is_empty() {
-            true => Overlays::new(),
-            false => Overlay::all(plan, schema.catalog(), &schema.stored.catalog, &self.tables),
-        }
-    }
-
     /// Keeps only its first so many changes.
     fn roll_back_to(&mut self, changes: usize) {
         let mut ends = BTreeMap::new();
@@ -111,14 +103,21 @@ fn check_unaltered(id: TableId, then: &Catalog, now: &Catalog) -> Result<()> {
 /// What the transaction must find of a statement's keys at its commit.
 struct Expectations {
     epoch: Epoch,
-    /// As [`super::stored::Stored::digests`], unless that epoch could no longer be read.
-    digests: Option<std::collections::HashMap<Box<[u8]>, u64>>,
+    /// The keys that were read.
+    keys: Arc<KeySet>,
+    /// It is of a later epoch if that one could no longer be read.
+    stored: Stored,
+    is_exact: bool,
 }
 
 impl Expectations {
     fn of(&self, key: &[u8]) -> Expected {
-        let Some(digests) = &self.digests else { return Expected::Unknown };
-        digests.get(key).map_or(Expected::Absent, |digest| Expected::Row(*digest))
+        match self.stored.digests.get(key) {
+            _ if !self.keys.contains(key) => Expected::Anything,
+            _ if !self.is_exact => Expected::Unknown,
+            Some(digest) => Expected::Row(*digest),
+            None => Expected::Absent,
+        }
     }
 }
 
@@ -142,6 +141,33 @@ impl Session {
         let message = "current transaction is aborted, commands ignored until end of transaction block";
         Err(Error { sqlstate: "25P02", ..Error::new(Kind::Invalid, "in_failed_sql_transaction", message) }
             .hint("Send ROLLBACK, or ROLLBACK TO a savepoint."))
+    }
+
+    /// What a query must see of the transaction, itself and through the subqueries of its reader's policies.
+    pub(super) fn overlays(&self, running: &Running, schema: &Schema, plan: &Plan) -> Overlays {
+        if self.transaction.is_empty() {
+            return Overlays::new();
+        }
+        let mut overlays =
+            self.overlays_of_policies(running, schema, sources(plan).into_iter().map(|(source, _)| source));
+        overlays.extend(self.overlays_of_plan(schema, plan));
+        overlays
+    }
+
+    /// What the subqueries of the policies on these relations must see of the transaction.
+    pub(super) fn overlays_of_policies(
+        &self,
+        running: &Running,
+        schema: &Schema,
+        read: impl IntoIterator<Item = Source>,
+    ) -> Overlays {
+        let subqueries = running.grant().policy_subqueries(&schema.stored.catalog, read);
+        let overlays = subqueries.iter().flat_map(|subquery| self.overlays_of_plan(schema, &subquery.plan));
+        overlays.map(|(source, overlay)| (source, overlay.whole())).collect()
+    }
+
+    fn overlays_of_plan(&self, schema: &Schema, plan: &Plan) -> Overlays {
+        Overlay::all(plan, schema.catalog(), &schema.stored.catalog, &self.transaction.tables, self.present().1)
     }
 
     /// Whether the running statement is all of its transaction.
@@ -212,6 +238,7 @@ impl Session {
         if sources(&write.plan).iter().any(reads_stored) && self.settings.snapshot().is_none() {
             self.sync().await?;
         }
+        let _keeper = self.keep_for_expiry(table);
         let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
         for source in tables_behind(schema.catalog(), relations_read(&write)) {
             self.note_source(schema, source, rows.epoch);
@@ -233,6 +260,7 @@ impl Session {
         let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
         let held_elsewhere = held - writes.bytes();
         writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
+        writes.expires = writes.expires.into_iter().chain(expectations.as_ref().and_then(|it| it.stored.expires)).min();
         let codec = Codec::rows(&types_of(table));
         for batch in rows.into_batches() {
             let keys = table.key.as_ref().map(|_| encode_keys(table, &batch.columns));
@@ -283,7 +311,7 @@ impl Session {
     }
 
     /// Reads the stored rows that a write to a keyed table depends on, if it depends on any. Its rows were computed at
-    /// `epoch`. It fails if the write would erase a value.
+    /// `epoch`. It fails if the write would erase a value, or replace a hidden row.
     async fn expectations(
         &mut self,
         running: &Running,
@@ -293,40 +321,43 @@ impl Session {
     ) -> Result<Option<Expectations>> {
         let (id, table) = (write.table, &schema.catalog().tables[&write.table]);
         // Under `REPEATABLE READ`, the client may have computed whole rows from those in its snapshot.
-        let snapshot = self.settings.snapshot().filter(|_| self.grant.may_read(&table.name).is_ok());
+        let snapshot = self.settings.snapshot();
         let read = if reads_its_target(&schema.stored.catalog, write) { Some(epoch) } else { snapshot };
-        if read.is_none() && write.omitted.is_empty() {
+        if read.is_none() && write.omitted.is_empty() && !self.may_meet_hidden_rows(schema, write)? {
             return Ok(None);
         }
+        // A view shows the stored row of a key even after the transaction has replaced that.
+        let views = relations_read(write).filter(|it| matches!(it, Relation::View(_)));
+        let sees_past_own_rows = write.omitted.is_empty()
+            && (snapshot.is_some() || tables_behind(&schema.stored.catalog, views).contains(&id));
         let (of_table, batches, omitted) = (table.clone(), batches.to_vec(), write.omitted.clone());
         let own = self.transaction.tables.get(&id).cloned();
-        let keys = running.compute(move || untouched_keys(&of_table, &batches, &omitted, own.as_deref())).await?;
-        let Some(stored_table) = schema.stored.catalog.tables.get(&id).filter(|_| !keys.is_empty()) else {
+        let keys = move || keys_to_read(&of_table, &batches, &omitted, own.as_deref(), sees_past_own_rows);
+        let keys = Arc::new(running.compute(keys).await?);
+        if keys.is_empty() || !schema.stored.catalog.tables.contains_key(&id) {
             return Ok(None);
-        };
-        let watched = Vec::from_iter(write.omitted.iter().copied().filter(|at| *at < stored_table.columns.len()));
+        }
         if read.is_none() {
             self.sync().await?;
         }
-        let at = (read.unwrap_or(self.min_epoch), read.and_then(|epoch| self.sealed_at(epoch)));
-        let stored = running.stored(&schema.stored, (id, keys.into()), &watched, at).await?;
+        let stored = self.replaced_rows(running, schema, (write, keys.clone()), (read, self.min_epoch)).await?;
         if let Some(column) = stored.filled {
             return Err(would_erase(table, column));
         }
         let is_exact = read.is_none_or(|epoch| stored.epochs == (epoch..=epoch));
-        let epoch = read.unwrap_or(*stored.epochs.start());
-        Ok(Some(Expectations { epoch, digests: is_exact.then_some(stored.digests) }))
-    }
-
-    fn sealed_at(&self, epoch: Epoch) -> Option<Sealed> {
-        let kept = self.kept.as_ref().and_then(|kept| kept.sealed.clone());
-        kept.into_iter().chain(self.gateway.uplink.cluster().at_or_after(epoch)).find(|at| at.epoch == epoch)
+        Ok(Some(Expectations { epoch: read.unwrap_or(*stored.epochs.start()), keys, stored, is_exact }))
     }
 }
 
-/// The keys of these rows that the transaction has not written yet. It fails if one of the others has a value in an
-/// `omitted` column.
-fn untouched_keys(table: &Table, batches: &[Batch], omitted: &[usize], own: Option<&TableWrites>) -> Result<KeySet> {
+/// The keys of these rows on whose stored rows the transaction comes to depend. It fails if one that it has written
+/// before has a value in an `omitted` column.
+fn keys_to_read(
+    table: &Table,
+    batches: &[Batch],
+    omitted: &[usize],
+    own: Option<&TableWrites>,
+    sees_past_own_rows: bool,
+) -> Result<KeySet> {
     let mut keys = keys_of(table, batches);
     let Some(own) = own else { return Ok(keys) };
     if !omitted.is_empty() {
@@ -336,6 +367,6 @@ fn untouched_keys(table: &Table, batches: &[Batch], omitted: &[usize], own: Opti
             }
         }
     }
-    keys.retain(|key| !own.has(key));
+    keys.retain(|key| if sees_past_own_rows { !own.expects(key) } else { !own.has(key) });
     Ok(keys)
 }

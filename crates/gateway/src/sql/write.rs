@@ -5,7 +5,7 @@
 //! statement then runs again under a lock on those keys, and if need be under a lock on the whole table.
 //!
 //! An `INSERT` that leaves columns out reads the rows of its keys, to see that it erases no value. The coordinator's check
-//! covers that read too, so it need not be of the newest epoch unless it finds a value.
+//! covers that read too, so it need not be of the newest epoch unless it finds a value. See [`super::replaced`].
 
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
@@ -70,9 +70,10 @@ impl Session {
         let version = &schema.stored;
         let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
         let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
+        let may_meet_hidden_rows = self.may_meet_hidden_rows(schema, &write)?;
         let (mut needs_newest, mut first_conflict, mut lock) =
-            (!sources(&write.plan).is_empty(), None, None::<LockGuard>);
-        let had_snapshot = self.settings.snapshot().is_some();
+            (may_meet_hidden_rows || !sources(&write.plan).is_empty(), None, None::<LockGuard>);
+        let snapshot = self.settings.snapshot();
         loop {
             let began = Instant::now();
             let newest = match &lock {
@@ -81,12 +82,15 @@ impl Session {
                 None => Epoch(0),
             };
             let least = self.min_epoch.max(newest);
+            let _keeper = self.keep_for_expiry(table);
             let rows = self.compute(running, schema, (&write, given.clone()), least).await?;
-            let mut read = is_checked.then_some(rows.epoch);
-            if !write.omitted.is_empty() {
+            let depends_on = if is_checked { Some(rows.epoch) } else { snapshot.filter(|_| table.key.is_some()) };
+            let (mut read, mut expires) = (depends_on, None);
+            if may_meet_hidden_rows || !write.omitted.is_empty() || depends_on.is_some() && table.expiry.is_some() {
                 let (of_table, batches) = (table.clone(), rows.batches.clone());
                 let keys = running.compute(move || Ok(keys_of(&of_table, &batches).into())).await?;
-                let stored = running.stored(version, (write.table, keys), &write.omitted, (least, None)).await?;
+                let stored = self.replaced_rows(running, schema, (&write, keys), (depends_on, least)).await?;
+                expires = stored.expires;
                 match stored.filled {
                     Some(column) if needs_newest => return Err(would_erase(table, column)),
                     Some(_) => {
@@ -100,26 +104,22 @@ impl Session {
             let keys = summarize_keys(table, &slices);
 
             let destination = Destination { table: table.name.clone(), operation: write.operation, sequence: None };
-            let mut admission = gateway.admit(destination, &self.client, rows.bytes).await?;
+            let mut admission = gateway.admit(destination, &self.grant, &self.client, rows.bytes).await?;
             let (id, admitted) = admission.table();
             if (id, admitted.alterations.version) != (write.table, table.alterations.version) {
                 return Err(table_changed(&table.name));
             }
-            admission.read = read.map(|epoch| Read { epoch, lock: lock.as_ref().map(|lock| lock.id) });
+            admission.read = read.map(|epoch| Read { epoch, expires, lock: lock.as_ref().map(|lock| lock.id) });
             let conflict = match self.submit(admission, |admission| admission.ingest_with(|_| Ok(slices))).await {
                 Err(error) if error.kind == Kind::Conflict => error,
                 outcome => return outcome,
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
-            if had_snapshot && is_checked
-                || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX
-            {
+            if snapshot.is_some() || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX {
                 return Err(conflict);
             }
             // The client has seen nothing of a snapshot that this statement took.
-            if !had_snapshot {
-                self.settings.forget_snapshot();
-            }
+            self.settings.forget_snapshot();
             needs_newest = true;
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
@@ -170,6 +170,8 @@ impl Session {
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
         let mut memory = running.claim();
         let order = if let RepeatedKeys::ByOrder(order) = &write.repeated_keys { order.clone() } else { Vec::new() };
+        // Given rows have passed their checks as they were decoded, or else when they were first written.
+        let is_complete = given.is_some() || write.operation == Operation::Delete;
         if let Some(given) = given {
             (bytes, batches) = (given.iter().map(Batch::bytes).sum(), given);
             memory.resize_patiently(bytes).await?;
@@ -195,11 +197,15 @@ impl Session {
                 batches.push(batch);
             }
         }
-        if write.operation != Operation::Delete && table.constraints != Default::default() {
-            let (table, random, now) = (table.clone(), write.random.clone(), self.gateway.uplink.now());
-            let complete = move || batches.into_iter().map(|batch| complete(&table, &random, now, batch)).collect();
-            batches = running.compute(complete).await?;
+        let mut failed_check = None;
+        if !is_complete && table.constraints != Default::default() {
+            let (table, random, now) = (table.clone(), write.random.clone(), write.now);
+            let complete = move || complete(&table, &random, now, &mut batches).map(|failed| (batches, failed));
+            (batches, failed_check) = running.compute(complete).await?;
         }
+        // As in PostgreSQL, a policy is heard before the constraints.
+        Box::pin(self.check_new_rows(running, schema, write, &batches)).await?;
+        failed_check.map_or(Ok(()), Err)?;
         for batch in &batches {
             check_required(table, write.operation, batch)?;
             freshet_formats::check_finite(table, &batch.columns).map_err(|error| Error {
@@ -232,17 +238,23 @@ pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
     tables_behind(catalog, relations_read(write)).contains(&write.table)
 }
 
-/// Computes the `random` defaults and the generated columns of rows, and tests their table's checks.
-fn complete(table: &Table, random: &[usize], now: Timestamp, mut batch: Batch) -> Result<Batch> {
+/// Computes the `random` defaults and the generated columns of rows, and gives the error for the first that fails a check.
+fn complete(table: &Table, random: &[usize], now: Timestamp, batches: &mut [Batch]) -> Result<Option<Error>> {
     let refusal = |Violation { condition: (code, sqlstate), error }| {
         let message = format!("a new row of \"{}\" is refused: {}", table.name, RowError { row: None, ..error });
         Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }
     };
-    for &column in random {
-        batch.columns[column] = default_values(table, column, batch.len(), now).map_err(refusal)?;
+    let mut failed_check = None;
+    for batch in batches {
+        for &column in random {
+            batch.columns[column] = default_values(table, column, batch.len(), now).map_err(refusal)?;
+        }
+        match complete_rows(table, &mut batch.columns) {
+            Err(violation) if violation.error.violates_check() => _ = failed_check.get_or_insert(violation),
+            outcome => outcome.map_err(refusal)?,
+        }
     }
-    complete_rows(table, &mut batch.columns).map_err(refusal)?;
-    Ok(batch)
+    Ok(failed_check.map(refusal))
 }
 
 fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {

@@ -390,7 +390,7 @@ async fn new_token_reads_under_former_name() {
     };
     let older = token("older", "shown").await;
     let after = cluster.sql("ALTER MATERIALIZED VIEW shown RENAME TO secret").await;
-    let tokens = [(older, 200), (token("newer", "shown").await, 403), (token("both", "s*").await, 200)];
+    let tokens = [(older, 403), (token("newer", "shown").await, 403), (token("both", "s*").await, 200)];
     for change in ["INSERT INTO t VALUES (1)", "CREATE OR REPLACE MATERIALIZED VIEW secret AS SELECT id, 1 AS n FROM t"]
     {
         cluster.sql(change).await;

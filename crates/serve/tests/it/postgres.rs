@@ -90,7 +90,7 @@ async fn psycopg_passes_values_errors_cursors_and_subscriptions() {
     futures::future::join_all(["values", "mistakes", "cursors", "subscriptions"].map(run)).await;
 }
 
-async fn psycopg_passes(check: &str) {
+pub async fn psycopg_passes(check: &str) {
     let mut cluster = Cluster::start("SELECT 1").await;
     succeeds(psycopg(check, &conninfo(listen(&mut cluster, |_| {}).await, ""))).await;
 }

@@ -374,7 +374,7 @@ def cursors_take_all_turns():
 
 def conflict_tells_hidden_key():
     """The token is Eve's. She sees the row 1, and another connection writes the row 2, which is hidden from her."""
-    db, other = connect(), connect()
+    db, other = connect(), connect(password="the root token")
     db.execute("INSERT INTO t VALUES (1, 'eve')")
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     db.execute("TABLE t")
@@ -388,12 +388,19 @@ def conflict_tells_hidden_key():
 
 def transaction_tells_hidden_value_by_time():
     """Only the key decides which rows the check for conflicts reads, so it finds her row although that fails her condition."""
-    db, other = connect(), connect()
+    db, other = connect(), connect(password="the root token")
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     db.execute("TABLE t")
     other.execute("INSERT INTO t VALUES (2, 'boss')")
     db.execute("INSERT INTO t VALUES (1, 'eve')")
     assert db.execute("SELECT id FROM t WHERE id = 1 AND owner > 'f'").fetchall() == []
+
+
+def surplus_parameter_is_ignored():
+    db = connect()
+    for values, sqlstate in [([], b"08P01"), ([b"1"], None), ([b"1", b"2"], b"08P01")]:
+        result = db.pgconn.exec_params(b"SELECT $1::int, '$2' -- $3", values)
+        assert result.error_field(psycopg.pq.DiagnosticField.SQLSTATE) == sqlstate, values
 
 
 def revoked_token_keeps_seats():

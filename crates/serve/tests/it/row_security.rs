@@ -56,6 +56,13 @@ impl Scene {
         }
     }
 
+    /// What she sees of a new view that has no row security, but that her prefixes must not reach before a `GRANT`.
+    async fn sees_once_granted(&self, create: &str, name: &str) -> Value {
+        let epoch = self.cluster.sql(create).await;
+        assert!(self.ann.select(&format!("TABLE {name}"), epoch).await.is_err());
+        self.sees_after(&format!("GRANT SELECT ON {name} TO ann"), name).await
+    }
+
     async fn sees_after(&self, statement: &str, name: &str) -> Value {
         let epoch = self.cluster.sql(statement).await;
         json!(self.ann.select(&format!("SELECT id FROM {name} ORDER BY id"), epoch).await.unwrap().rows)
@@ -157,7 +164,7 @@ async fn only_disable_turns_row_security_off() {
 async fn a_longer_name_is_protected_only_if_it_could_be_the_next_version() {
     let total = "CREATE MATERIALIZED VIEW board_total AS SELECT count(*) AS id FROM board";
     let scene = Scene::start().await;
-    assert_eq!(scene.sees_after(total, "board_total").await, json!([[2]]));
+    assert_eq!(scene.sees_once_granted(total, "board_total").await, json!([[2]]));
     scene.deploy(&["CREATE MATERIALIZED VIEW board2 AS SELECT id AS load, dispatcher FROM loads"]).await;
 }
 
@@ -173,9 +180,9 @@ async fn a_next_version_is_protected_under_any_name() {
             "CREATE MATERIALIZED VIEW desk_green AS SELECT id, dispatcher AS who, bay FROM desk_v1",
         ])
         .await;
-    // A total is for everybody, and so is a view of other rows.
+    // A total gets no row security, and nor does a view of other rows.
     let total = "CREATE MATERIALIZED VIEW desk_total AS SELECT bay AS id, count(*) FROM desk_v1 GROUP BY 1";
-    assert_eq!(scene.sees_after(total, "desk_total").await, json!([[1], [2]]));
+    assert_eq!(scene.sees_once_granted(total, "desk_total").await, json!([[1], [2]]));
     let other = "CREATE MATERIALIZED VIEW desk_rota AS SELECT 7 AS id, 'cy' AS dispatcher";
     assert_eq!(scene.sees_after(other, "desk_rota").await, json!([[7]]));
 

@@ -108,7 +108,7 @@ async fn a_revoke_under_either_name_ends_the_subscription_to_a_renamed_view() {
     let cluster = Cluster::start(PROD).await;
     let mut screens = Vec::new();
     for reader in ["ann", "bob"] {
-        let mut screen = Subscription::new(cluster.reader(reader, &["prod.board"]).await, &["prod.board"]);
+        let mut screen = Subscription::new(cluster.reader(reader, &["prod.board", "prod.wall"]).await, &["prod.board"]);
         assert_eq!(news(&mut screen).await["type"], "snapshot");
         screens.push(screen);
     }

@@ -31,6 +31,7 @@ pub fn any_policy<'a>(
     match <[Expr; 1]>::try_from(conditions) {
         Ok([condition]) => condition,
         Err(none) if none.is_empty() => boolean(false),
+        Err(several) if several.contains(&boolean(true)) => boolean(true),
         // A policy that raises an error for a row must not keep another policy from passing that row.
         Err(several) => {
             let or_null =

@@ -16,7 +16,7 @@ use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::rel::Rel;
-use crate::rel::exprs::{as_literal, ascending, bigint, boolean, compare, if_else, is_null, null, or};
+use crate::rel::exprs::{as_literal, ascending, bigint, boolean, compare, if_else, is_null, not, null, or, same};
 use crate::syntax::{identifier, name_parts, relation_name, whole_identifier};
 use crate::{Condition, Error, Result};
 
@@ -140,7 +140,7 @@ impl<'a> Binder<'a> {
     fn on_conflict(
         &mut self,
         (id, mut rel, row): Batch,
-        order: Vec<SortKey>,
+        mut order: Vec<SortKey>,
         alias: &str,
         conflict: &ast::OnConflict,
     ) -> Result<Batch> {
@@ -158,13 +158,17 @@ impl<'a> Binder<'a> {
             return Ok((id, rel, row));
         }
         if does_nothing {
+            order.insert(0, ascending(not(is_invalid(table, &row))));
             let first = TopN::first(key.iter().map(|at| row[*at].clone()).collect(), order);
             rel = rel.then(Op::TopN(first), Vec::new());
         }
         let (new, existing) = (self.context.name_spelled(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
         let (old, mut changed) = (existing.rel.columns(), existing.outputs);
         let on = key.iter().map(|at| compare(new[*at].expr(), Comparison::Eq, old[*at].expr())).collect();
-        let (mut rel, is_new) = (rel.join(JoinKind::Left, existing.rel, on), is_null(old[key[0]].expr()));
+        // As in PostgreSQL, an invalid row fails the statement even if it meets another. So it is passed on as it is.
+        let is_invalid = is_invalid(table, &Vec::from_iter(new.iter().map(|it| it.expr())));
+        let (mut rel, is_new) =
+            (rel.join(JoinKind::Left, existing.rel, on), or(vec![is_null(old[key[0]].expr()), is_invalid]));
         let mut scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
             Some(alias),
             existing.names,
@@ -283,10 +287,15 @@ impl<'a> Binder<'a> {
         })
     }
 
+    /// The table to write. From here on the statement has the same `now()` as that table's defaults.
     fn target(&self, name: &ast::ObjectName) -> Result<(TableId, &'a Table)> {
         let name = self.resolve_name(&relation_name(name)?)?;
         match (self.find)(self.context.catalog.whole_name(&name)) {
-            Some(Relation::Table(id)) => Ok((id, &self.context.catalog.tables[&id])),
+            Some(Relation::Table(id)) => {
+                let (table, session) = (&self.context.catalog.tables[&id], self.context.environment);
+                self.context.fixed_now.set(session.filter(|_| table.has_default_of_now()).map(|it| it.now));
+                Ok((id, table))
+            }
             Some(Relation::View(_)) => {
                 Err(Condition::WRONG_OBJECT_TYPE.error(format!("cannot change view \"{name}\"")))
             }
@@ -323,6 +332,13 @@ impl<'a> Binder<'a> {
             }
         }
     }
+}
+
+/// Whether a row breaks a `NOT NULL` or a check of its table.
+fn is_invalid(table: &Table, row: &[Expr]) -> Expr {
+    let breaks = |check: &Formula| same(check.expr.substitute(&|column, _| row[column].clone()), boolean(false));
+    let missing = table.required.iter().map(|at| is_null(row[*at].clone()));
+    or(missing.chain(table.constraints.checks.values().map(breaks)).collect())
 }
 
 fn is_default(value: &ast::Expr) -> bool {

@@ -199,14 +199,14 @@ impl Definer<'_> {
 
     fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
         let mut table = self.catalog.tables[&id].clone();
-        let (unit, had_expiry) = (table.timestamp_unit, table.expiry.is_some());
+        let (unit, expiry) = (table.timestamp_unit, table.expiry.clone());
         let mut own = options.iter().filter(|option| !super::source::is_source_option(option));
         own.try_for_each(|option| set_option(self.catalog, &mut table, option))?;
         Condition::INVALID_TABLE_DEFINITION.unless(
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",
         )?;
-        if table.timestamp_unit != unit || table.expiry.is_some() != had_expiry {
+        if table.timestamp_unit != unit || table.expiry != expiry {
             // A batch must not be stored after this if it was decoded in the old unit, or if it keeps a value of a row that
             // may now have expired.
             table.alterations.version = self.catalog.version;

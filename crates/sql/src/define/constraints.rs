@@ -190,6 +190,7 @@ impl Definer<'_> {
         table.key = Some(key);
         let name = table.name.clone();
         self.check_constraints(id)?;
+        self.refilled.insert(id);
         self.truncate(&[name]).map(drop)
     }
 }

@@ -24,17 +24,9 @@ impl Definer<'_> {
             namesake.index.is_none()
                 && is_running
                 && !view.reads.contains(&Relation::View(catalog.original(*id)))
-                && original.materialized.as_ref().is_some_and(|it| {
-                    let is_own = |plan: &Plan| over_originals(catalog, plan) == over_originals(catalog, &own.plan);
-                    // Its plan may be from an earlier release, or from before its tables got more columns.
-                    let planned_anew = || self.bind_again(*id, true).ok()?.optimized;
-                    let has_history = self.forgetful_table(&it.plan).is_some();
-                    it.pools == own.pools
-                        && (is_own(&it.plan)
-                            || has_history
-                                && it.plan.types == own.plan.types
-                                && planned_anew().is_some_and(|anew| is_own(&anew.plan)))
-                })
+                && original.materialized.as_ref().is_some_and(|it| it.pools == own.pools)
+                // An outdated plan is worth sharing only for its history.
+                && (self.runs_plan(*id, &own.plan) || self.has_history(*id) && self.is_same_query(*id, &own.plan))
         };
         let schemas = catalog.schemas.keys().map(String::as_str).chain([PUBLIC]);
         let namesakes = schemas.filter_map(|schema| match self.names.get(&qualified_name(schema, own_name))? {

@@ -1,5 +1,7 @@
 //! `GRANT` and `REVOKE`. A role is a token, so they edit the names in that token's rights.
 
+use std::collections::BTreeSet;
+
 use freshet_plan::Relation;
 
 use super::Definer;
@@ -112,7 +114,7 @@ impl Definer<'_> {
             let is_within = |right: &str| schemas.iter().any(|it| it == self.catalog.split_name(right).0);
             rights.retain(|right| right == freshet_plan::ALL_SCHEMAS || !is_within(right));
         }
-        // The right to a view's former name would let her go on following it.
+        // The right to a view's former name serves only for following that view.
         let is_former_name = |right: &String| {
             let former = self.catalog.former_names.get(right).filter(|_| !self.is_taken(right));
             former.is_some_and(|former| relations.contains(&Relation::View(former.view)))
@@ -127,6 +129,26 @@ impl Definer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Has the subscribers of each view checked again that is about to be renamed out of a token's rights.
+    pub(super) fn note_rights_lost_by_renames(&mut self, names: &[(Relation, String)]) {
+        let catalog = &*self.catalog;
+        let is_materialized = |it: &Relation| self.describe(*it).1 == RelationKind::MaterializedView;
+        let taken = BTreeSet::from_iter(names.iter().filter(|(it, _)| is_materialized(it)).map(|(_, name)| &name[..]));
+        let former = catalog.former_names.values().map(|former| Relation::View(former.view));
+        let with_other_names = BTreeSet::from_iter(former.chain(catalog.vacated_names.values().map(|(it, _)| *it)));
+        let is_lost = |(relation, new): &&(Relation, String)| {
+            let (old, mut rights) =
+                (catalog.describe(*relation).0, catalog.tokens.values().map(|it| &it.rights.subscribe));
+            // Otherwise all its subscribers move on to the view that takes its name.
+            let keeps_subscribers = !taken.contains(old) || with_other_names.contains(relation);
+            is_materialized(relation)
+                && keeps_subscribers
+                && rights.any(|it| catalog.covers(it, old) && !catalog.covers(it, new))
+        };
+        let lost = Vec::from_iter(names.iter().filter(is_lost).map(|(relation, _)| (*relation, catalog.version)));
+        self.catalog.redefined.extend(lost);
     }
 
     /// Has the subscribers of each relation that a token can no longer read checked again.

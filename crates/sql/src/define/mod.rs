@@ -77,6 +77,14 @@ pub struct Definer<'a> {
     placed: BTreeSet<ViewId>,
     to_resume: Vec<ViewId>,
     history_at_stake: BTreeMap<TableId, String>,
+    /// Each view that replaces another, with the origin of the first that it stands in for.
+    predecessors: BTreeMap<ViewId, ViewId>,
+    /// The names by which views could be followed when they were dropped.
+    dropped_names: BTreeSet<String>,
+    /// The names that the tables had which have been replaced by empty ones.
+    truncated: BTreeMap<TableId, String>,
+    /// The tables that `ADD PRIMARY KEY` has replaced. Unlike truncated ones, their successors get all their rows.
+    refilled: BTreeSet<TableId>,
     /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
     cascaded: BTreeSet<Relation>,
     /// The views that the present statement has dropped or replaced.
@@ -120,6 +128,10 @@ impl<'a> Definer<'a> {
             placed: BTreeSet::new(),
             to_resume: Vec::new(),
             history_at_stake: BTreeMap::new(),
+            predecessors: BTreeMap::new(),
+            dropped_names: BTreeSet::new(),
+            truncated: BTreeMap::new(),
+            refilled: BTreeSet::new(),
             cascaded: BTreeSet::new(),
             removed_views: BTreeMap::new(),
         }
@@ -128,7 +140,10 @@ impl<'a> Definer<'a> {
     /// Applies statements in order, and tells whether anything changed.
     pub fn apply_all(&mut self, statements: &[Statement]) -> Result<bool> {
         on_large_stack(|| {
-            let mut has_changed = false;
+            let forgets = self.catalog.tables.values().any(|table| table.limit_of_past().is_some());
+            let may_take_name =
+                !self.catalog.former_names.is_empty() || !statements.iter().all(Statement::only_creates);
+            let (before, mut has_changed) = ((forgets && may_take_name).then(|| self.catalog.clone()), false);
             for statement in statements {
                 has_changed |= in_time_zone(&Zone::stored(&statement.time_zone), || self.apply(statement))?;
                 self.keep_originals();
@@ -140,6 +155,9 @@ impl<'a> Definer<'a> {
             policy::check_policies(self.catalog)?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
+            if let Some(before) = before {
+                self.history_at_stake = self.history_at_stake(&before)?;
+            }
             schema::forget_comments(self.catalog);
             self.redirect_sinks()?;
             self.catalog.note_row_security_of_sources();
@@ -271,7 +289,8 @@ impl<'a> Definer<'a> {
         let pools = pools::of_new_view(&options, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
         let (named, time_zone) = (self.catalog.version, time_zone(create, statement)?);
-        let definition = Definition { column_names, next_id, named, time_zone, ..Definition::default() };
+        let definition =
+            Definition { column_names, next_id, named, time_zone, discards_history, ..Definition::default() };
         let Bound { columns, reads, mentions, optimized, outer_names, declared } =
             self.bind((&create.query, &statement.search_path), &definition, create.materialized)?;
         let mut sql = create.query_text(statement.sql()).to_owned();
@@ -296,18 +315,15 @@ impl<'a> Definer<'a> {
             index: None,
         };
         match replaced {
-            Some(Relation::View(old)) if discards_history => self.replace_view(old, view)?,
-            Some(Relation::View(old)) if self.can_stand_for(old, &view) => {
+            Some(Relation::View(old)) if !discards_history && self.can_stand_for(old, &view) => {
                 return Ok(self.restate(old, view));
             }
-            Some(Relation::View(old)) => {
-                self.note_history_at_stake(old);
-                self.replace_view(old, view)?;
-            }
+            Some(Relation::View(old)) => self.replace_view(old, view)?,
             _ => {
                 if create.materialized {
                     self.secure_next_version(&view.name, &view.columns, &view.reads);
                 }
+                view.definition.is_withheld = self.must_withhold(&view, None);
                 self.share_with_namesake(&mut view);
                 self.add_view(view);
             }
@@ -446,6 +462,12 @@ impl<'a> Definer<'a> {
             }
             Relation::View(id) => {
                 let view = self.catalog.views.remove(&id).expect("it has a name");
+                let former = self
+                    .catalog
+                    .former_names
+                    .iter()
+                    .filter(|(name, it)| it.view == id && !self.names.contains_key(*name));
+                self.dropped_names.extend(former.map(|(name, _)| name).chain([&name]).cloned());
                 // Nobody has seen a view that was created in this same version, unless it replaced an older one. So its
                 // drop needs no record.
                 if view.materialized.is_some() && (view.created != self.catalog.version || self.is_from_before(id)) {

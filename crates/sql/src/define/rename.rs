@@ -28,6 +28,7 @@ impl Definer<'_> {
 
         self.rename_in_policies(&new_names)?;
         self.pass_row_security(names);
+        self.note_rights_lost_by_renames(names);
         for (relation, _) in names {
             self.names.remove(self.catalog.describe(*relation).0);
         }
@@ -74,7 +75,7 @@ impl Definer<'_> {
                 let view = self.catalog.views.get_mut(&id).expect("it has a name");
                 self.catalog.vacated_names.insert(old_name.clone(), (relation, view.definition.named));
                 if view.materialized.is_some() {
-                    let former = FormerName { view: id, named: view.definition.named, given_up: self.catalog.version };
+                    let former = FormerName { view: id, named: view.definition.named };
                     self.catalog.former_names.insert(old_name, former);
                 }
                 view.name = name.to_owned();

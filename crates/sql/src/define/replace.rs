@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Definition, FormerName, JoinKind, Op, Plan, Relation, View};
+use freshet_plan::{Definition, FormerName, Plan, Relation, View};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{TableId, ViewId};
 
@@ -49,6 +49,7 @@ impl Definer<'_> {
             }
             self.pass_policies(Relation::Table(old), Relation::Table(id));
             self.pass_vacated_names(Relation::Table(old), Relation::Table(id));
+            self.truncated.insert(old, table.name.clone());
             self.add_table(id, table);
         }
         for reader in readers {
@@ -101,14 +102,6 @@ impl Definer<'_> {
             self.carry_over(id, bound.reads);
             return Ok(());
         }
-        let at_stake = bound.optimized.as_ref().and_then(|optimized| self.table_at_stake(&optimized.plan));
-        if let Some(table) = at_stake.filter(|_| self.is_from_before(id)) {
-            let limit = self.catalog.tables[&table].limit_of_past().expect("its past expires");
-            let (view, table) = (&old.name, &self.catalog.tables[&table].name);
-            return Err(Condition::NOT_IN_PREREQUISITE_STATE
-                .error(format!("view \"{view}\" would be built again, and would lose the rows that are past the {limit} of \"{table}\""))
-                .hint("If it may lose them, drop it and create it again in the same request. DELETE empties a keyed table without building anything."));
-        }
         let mut materialized = old.materialized.clone();
         if let Some((materialized, optimized)) = materialized.as_mut().zip(bound.optimized) {
             materialized.placement = super::placement::of_new_view(self.catalog, &optimized.plan, Some(&old));
@@ -119,6 +112,7 @@ impl Definer<'_> {
             named: self.catalog.version,
             declared: bound.declared,
             is_copy: false,
+            discards_history: old.definition.discards_history && id.0 >= self.first_id,
             ..old.definition.clone()
         };
         let (columns, reads, created) = (bound.columns, bound.reads, self.catalog.version);
@@ -161,29 +155,6 @@ impl Definer<'_> {
         self.catalog.expiring_pasts(plan).find(|table| table.0 < self.first_id)
     }
 
-    /// As [`Self::forgetful_table`], but a history does not count where only the rows of a new table are matched with it.
-    fn table_at_stake(&self, plan: &Plan) -> Option<TableId> {
-        match (&plan.op, &plan.inputs[..]) {
-            (_, []) => self.forgetful_table(plan),
-            (Op::AsOf(_), [facts, right]) if self.is_emptied(facts) => self.table_at_stake(facts).or_else(|| {
-                let mut tables = self.catalog.expiring_pasts(right);
-                tables.find(|table| table.0 < self.first_id && self.catalog.tables[table].history.is_none())
-            }),
-            (_, inputs) => inputs.iter().find_map(|input| self.table_at_stake(input)),
-        }
-    }
-
-    /// Whether each of its rows needs one of a table that these statements have created or truncated.
-    fn is_emptied(&self, plan: &Plan) -> bool {
-        match &plan.op {
-            Op::Table(table) => table.0 >= self.first_id,
-            Op::Join(join) if join.kind == JoinKind::Inner => plan.inputs.iter().any(|input| self.is_emptied(input)),
-            Op::Join(join) if join.kind != JoinKind::Full => self.is_emptied(&plan.inputs[0]),
-            Op::AsOf(_) => self.is_emptied(&plan.inputs[0]),
-            _ => !plan.inputs.is_empty() && plan.inputs.iter().all(|input| self.is_emptied(input)),
-        }
-    }
-
     /// Lets live queries that read `old` by an earlier name go on with its successor.
     pub(super) fn pass_vacated_names(&mut self, old: Relation, new: Relation) {
         for meaning in self.catalog.vacated_names.values_mut().filter(|(bearer, _)| *bearer == old) {
@@ -192,7 +163,8 @@ impl Definer<'_> {
     }
 
     /// Replaces an old view with a new one, which takes over its policies and its former names.
-    fn succeed(&mut self, old: ViewId, view: View) -> ViewId {
+    fn succeed(&mut self, old: ViewId, mut view: View) -> ViewId {
+        view.definition.is_withheld = self.must_withhold(&view, Some(old));
         let has_subscribers = view.materialized.is_some() && self.is_from_before(old);
         let before = self.catalog.views.remove(&old).expect("it is being replaced");
         let key = |view: &View| view.materialized.as_ref().map(|materialized| materialized.key.clone());
@@ -203,6 +175,8 @@ impl Definer<'_> {
             && view.materialized.as_ref().is_none_or(|view| self.forgetful_table(&view.plan).is_none());
         self.removed_views.insert(old, before);
         let id = self.add_view(view);
+        let first = self.predecessors.remove(&old).unwrap_or(self.catalog.origin(old));
+        self.predecessors.insert(id, first);
         self.with_same_rows.extend(has_same_rows.then_some((old, id)));
         self.pass_policies(Relation::View(old), Relation::View(id));
         self.pass_vacated_names(Relation::View(old), Relation::View(id));
@@ -211,7 +185,7 @@ impl Definer<'_> {
             self.successors.insert(id);
         }
         for former in self.catalog.former_names.values_mut().filter(|former| former.view == old) {
-            *former = FormerName { view: id, named: self.catalog.version, ..*former };
+            *former = FormerName { view: id, named: self.catalog.version };
         }
         id
     }

@@ -213,7 +213,7 @@ impl Definer<'_> {
         }
         for former in self.catalog.former_names.values_mut() {
             if let Some(new) = new_ids.get(&former.view) {
-                *former = FormerName { view: *new, named: self.catalog.version, ..*former };
+                *former = FormerName { view: *new, named: self.catalog.version };
             }
         }
     }

@@ -1,9 +1,13 @@
 //! Which names have row security. Invariant: only `DISABLE ROW LEVEL SECURITY` turns it off, and a relation that has it
 //! keeps it under any new name. So no way of putting one relation in the place of another shows a token more rows.
+//!
+//! A materialized view is computed from all rows. So a new one over a protected relation is *withheld* from the rights that
+//! are patterns, until somebody has turned its row security on or off.
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, may_be_cut};
+use freshet_plan::{Catalog, Column, Expr, Relation, RowSecurity, View, may_be_cut};
+use freshet_protocol::ViewId;
 
 use super::Definer;
 use crate::bind::policy_for_any_reader;
@@ -15,10 +19,46 @@ impl Definer<'_> {
     pub(super) fn set_row_security(&mut self, relation: Relation, enables: bool) -> Result<bool> {
         let (name, kind) = self.describe(relation);
         Condition::WRONG_OBJECT_TYPE.unless(kind != RelationKind::Index, format_args!("\"{name}\" is an index"))?;
-        if enables {
-            return Ok(self.catalog.row_security.insert(name, RowSecurity::Enabled) != Some(RowSecurity::Enabled));
+        let view = if let Relation::View(id) = relation { self.catalog.views.get_mut(&id) } else { None };
+        let was_withheld = view.is_some_and(|view| std::mem::take(&mut view.definition.is_withheld));
+        let is_switched = match enables {
+            true => self.catalog.row_security.insert(name, RowSecurity::Enabled) != Some(RowSecurity::Enabled),
+            false => self.disable_row_security(&name),
+        };
+        Ok(was_withheld || is_switched)
+    }
+
+    /// Whether a view that is about to be added starts out withheld. One that replaces an open view stays open, unless it
+    /// reads a protected relation that its predecessor did not.
+    pub(super) fn must_withhold(&self, view: &View, predecessor: Option<ViewId>) -> bool {
+        let catalog = &*self.catalog;
+        if view.materialized.is_none() || view.index.is_some() || catalog.row_security.is_empty() {
+            return false;
         }
-        Ok(self.disable_row_security(&name))
+        let old = predecessor.map(|id| &catalog.views[&id]);
+        let open = old.filter(|old| old.materialized.is_some() && !old.definition.is_withheld);
+        let shown = open.map(|old| self.names_behind(old)).unwrap_or_default();
+        let mut sources = catalog.relations_behind(view.named_reads().iter().copied()).into_iter();
+        sources.any(|it| catalog.is_protected(it) && !shown.contains(catalog.describe(it).0))
+    }
+
+    /// The names of all that a view is computed from, some of which the present statement may have replaced.
+    fn names_behind(&self, view: &View) -> BTreeSet<&str> {
+        let (mut names, mut seen, mut unvisited) = (BTreeSet::new(), BTreeSet::new(), view.reads.clone());
+        while let Some(relation) = unvisited.pop() {
+            match relation {
+                _ if !seen.insert(relation) => {}
+                Relation::Table(id) => {
+                    names.insert(&self.catalog.tables.get(&id).map_or_else(|| &self.truncated[&id], |it| &it.name)[..]);
+                }
+                Relation::View(id) => {
+                    let view = self.catalog.views.get(&id).unwrap_or_else(|| &self.removed_views[&id]);
+                    names.insert(&view.name[..]);
+                    unvisited.extend(&view.reads);
+                }
+            }
+        }
+        names
     }
 
     /// Tells whether the name had row security and no relation.

@@ -139,6 +139,14 @@ impl Definer<'_> {
             return Err(refusal("which has row security, because it has no policy")
                 .hint("Give it a policy first, or DISABLE ROW LEVEL SECURITY for that name."));
         }
+        let is_open =
+            self.names.get(name).is_some_and(|it| !self.catalog.is_withheld(*it) && !self.catalog.is_protected(*it));
+        if is_open && self.catalog.is_withheld(relation) && self.catalog.is_read_by_pattern(name) {
+            return Err(refusal(
+                "which tokens read by a pattern, because it reads a protected relation and has no policy",
+            )
+            .hint("Give it a policy first, or DISABLE ROW LEVEL SECURITY for it."));
+        }
         let is_stopped = |it: &Relation| matches!(it, Relation::View(id) if self.is_stopped(*id));
         if is_stopped(&relation) && self.is_newer(relation, name) && !self.names.get(name).is_none_or(is_stopped) {
             return Err(refusal("because it is stopped").hint("Resume it or replace it first."));

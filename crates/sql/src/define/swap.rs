@@ -29,7 +29,7 @@ pub struct Defined {
     pub placed: BTreeSet<ViewId>,
     /// The origins of the views that `RESUME CASCADE` leaves to the caller, to be resumed one by one in this order.
     pub to_resume: Vec<ViewId>,
-    /// The tables whose past the views that it replaces have read, each with the name of one such view. The caller must
+    /// The tables of whose past some name would cover less, each with one such name. The caller must
     /// refuse the request if rows of one of them are past its retention or its history.
     pub history_at_stake: BTreeMap<TableId, String>,
 }

@@ -127,6 +127,11 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
     let statements = tokens.split(|token| token.token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
     let statement = |tokens: &[TokenWithSpan]| {
         let sql = script[offsets.of(tokens[0].span.start)..offsets.of(tokens[tokens.len() - 1].span.end)].to_owned();
+        let number = |token: &TokenWithSpan| match &token.token {
+            Token::Placeholder(written) => written.strip_prefix('$')?.parse().ok(),
+            _ => None,
+        };
+        let parameters = tokens.iter().filter_map(number).max().unwrap_or(0);
         Ok(match directive::tag(tokens.first()) {
             Some(tag) => Statement {
                 directive: Some(directive::parse(tag, &sql)?.into()),
@@ -134,6 +139,7 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
                 tag,
                 control: None,
                 replaces: false,
+                parameters,
                 time_zone: Default::default(),
                 search_path: Default::default(),
             },
@@ -147,6 +153,7 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
                     directive: None,
                     control,
                     replaces,
+                    parameters,
                     time_zone: Default::default(),
                     search_path: Default::default(),
                 }

@@ -1,9 +1,9 @@
-//! Random requests of DDL over a few names, which must never lift row security or rebuild a view with history unasked.
+//! Random requests of DDL over a few names, which must never lift row security or take history from under a name unasked.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Relation, Stops};
-use freshet_protocol::ViewId;
+use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use freshet_sql::{PolicyIndexes, define_request, parse, swap};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 const NAMES: [&str; 6] = ["a", "a__dbt_tmp", "b", "s.a", "s.b", "t.a"];
 /// `X` and `Y` stand for names.
-const STATEMENTS: [&str; 30] = [
+const STATEMENTS: [&str; 32] = [
     "CREATE TABLE X (id INT PRIMARY KEY, owner TEXT)",
     "CREATE TABLE X (id INT, owner TEXT) WITH (retention = '1 day')",
     "CREATE OR REPLACE VIEW X AS SELECT id, owner FROM Y",
@@ -19,6 +19,8 @@ const STATEMENTS: [&str; 30] = [
     "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT id, max(owner) AS owner FROM Y GROUP BY id",
     "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT id, Y.owner FROM Y JOIN pings USING (id)",
     "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT owner, count(*) FROM pings GROUP BY owner",
+    "CREATE OR REPLACE MATERIALIZED VIEW X WITH (history = 'discard') AS SELECT id, owner FROM pings",
+    "ALTER TABLE X ADD PRIMARY KEY (id)",
     "CREATE INDEX ON X (id)",
     "CREATE POLICY p ON X USING (owner = current_user)",
     "CREATE POLICY q ON X USING (owner = current_user AND id > 0)",
@@ -74,6 +76,40 @@ fn protected(catalog: &Catalog) -> BTreeMap<&'static str, Relation> {
     named.filter(|(_, relation)| catalog.is_protected(*relation)).collect()
 }
 
+/// The materialized view whose rows a subscriber of this name gets.
+fn followed(catalog: &Catalog, name: &str) -> Option<ViewId> {
+    let bearer = || if let Some(Relation::View(id)) = catalog.find(name) { Some(id) } else { None };
+    let view = catalog.former_names.get(name).map(|former| former.view).or_else(bearer);
+    view.filter(|id| catalog.views[id].materialized.is_some())
+}
+
+/// For each table with a retention, the oldest version since which one of these views covers its rows.
+fn covered(catalog: &Catalog, views: impl IntoIterator<Item = Relation>) -> BTreeMap<TableId, CatalogVersion> {
+    let mut oldest = BTreeMap::new();
+    for relation in views {
+        let Relation::View(id) = relation else { continue };
+        for table in catalog.forgetful_tables(id) {
+            let since = oldest.entry(table).or_insert(catalog.version);
+            *since = catalog.covers_as_of(id).min(*since);
+        }
+    }
+    oldest
+}
+
+/// Whether some name stands for fewer of a table's past rows than it did, although no view says that they may go.
+fn takes_covered_rows(old: &Catalog, new: &Catalog) -> bool {
+    NAMES.into_iter().any(|name| {
+        let (Some(view), Some(bearer)) = (followed(old, name), followed(new, name).map(Relation::View).or(new.find(name))) else {
+            return false;
+        };
+        let is_given_up = matches!(bearer, Relation::View(id) if new.views[&id].definition.discards_history
+            || old.views[&view].definition.discards_history && new.covers_as_of(new.original(id)) <= old.covers_as_of(view));
+        let (had, has) = (covered(old, [Relation::View(old.original(view))]), covered(new, new.relations_behind([bearer])));
+        let is_lost = |(table, since)| new.tables.contains_key(table) && has.get(table).is_none_or(|now| now > since);
+        !is_given_up && had.iter().any(is_lost)
+    })
+}
+
 #[test]
 fn ddl_never_lifts_row_security_or_drops_history_unasked() {
     let schema = "CREATE SCHEMA s; CREATE SCHEMA t; CREATE TABLE pings (id INT, owner TEXT) WITH (retention = '1 day')";
@@ -106,8 +142,25 @@ fn ddl_never_lifts_row_security_or_drops_history_unasked() {
                 let mut tables = catalog.logged_tables(*id).into_iter();
                 !new.views.contains_key(id) && tables.any(|table| new.tables.contains_key(&table))
             };
-            let may_lose = is_at_stake || sql.contains("CASCADE");
+            let may_lose = is_at_stake || sql.contains("CASCADE") || sql.contains("discard");
             assert!(may_lose || !catalog.views.keys().any(is_rebuilt), "seed {seed}: {sql}");
+            let drops_first = statements[0].starts_with("DROP");
+            assert!(is_at_stake || drops_first || !takes_covered_rows(&catalog, &new), "seed {seed}: {sql}");
+            if let Some(Relation::View(id)) = new.find(NAMES.choose(&mut random).unwrap())
+                && let view = &new.views[&id]
+                // A star would take in the columns that have been added since.
+                && !view.sql.starts_with("TABLE")
+            {
+                let kind = if view.materialized.is_some() { "MATERIALIZED VIEW" } else { "VIEW" };
+                let again = format!("CREATE OR REPLACE {kind} {} AS {}", view.name, view.sql);
+                let (same, is_at_stake) = apply(&new, &again).unwrap_or_else(|| panic!("seed {seed}: {again}"));
+                // A view without history gets a new plan if one of its tables has been widened.
+                let is_widened =
+                    |it: &Relation| matches!(it, Relation::Table(it) if !new.tables[it].alterations.added.is_empty());
+                let may_be_outdated = new.forgetful_tables(new.original(id)).next().is_none()
+                    && new.sources_of(id).iter().any(is_widened);
+                assert!(!is_at_stake && (may_be_outdated || same.views == new.views), "seed {seed}: {again}");
+            }
             has_kept_an_original |= new.views.values().any(|view| view.definition.is_nameless);
             catalog = new;
         }

@@ -1,0 +1,169 @@
+"""Three sessions take random turns, here and in PostgreSQL. Usage: interleavings.py BINARY SEED [STEPS]
+
+Each statement must have the same outcome in both, but for these differences, which the manual lists:
+- A plain INSERT replaces the row of its key, and gets 23505 if a policy hides that row.
+- A materialized view does not show an open transaction's writes.
+- A statement that PostgreSQL keeps waiting, or fails with 40001, goes on here. Its COMMIT then fails with 40001, unless
+  it has had the outcome that PostgreSQL comes to.
+- So it is for an INSERT of a key that others have deleted since the snapshot, which PostgreSQL takes for a new row.
+"""
+
+import random
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.append(str(Path(__file__).resolve().parents[5] / "audit/cases"))
+
+import psycopg  # noqa: E402
+import rig  # noqa: E402
+from sources import Postgres  # noqa: E402
+
+SCHEMA = """
+    CREATE TABLE loads (id INT PRIMARY KEY, port TEXT, kg INT NOT NULL DEFAULT 2 CHECK (kg BETWEEN 0 AND 5),
+        made TIMESTAMPTZ DEFAULT now(), stamped TIMESTAMPTZ, CHECK (made = stamped));
+    CREATE TABLE staff (port TEXT PRIMARY KEY, name TEXT);
+    CREATE TABLE log (kg INT);
+    CREATE POLICY own ON loads USING (port IN (SELECT port FROM staff WHERE name = current_user));
+    ALTER TABLE loads ENABLE ROW LEVEL SECURITY;
+    INSERT INTO staff VALUES ('oslo', 'ann')"""
+TOTAL = "VIEW total AS SELECT count(*), sum(kg) FROM loads"
+TABLES = ["SELECT id, port, kg FROM loads", "TABLE staff", "TABLE log"]
+UNRELATED_DDL = ["CREATE TABLE IF NOT EXISTS aside (n INT)", "DROP TABLE IF EXISTS aside", "COMMENT ON TABLE loads IS '{}'"]
+REPLACE = {"loads": "(id) DO UPDATE SET port = excluded.port, kg = excluded.kg", "staff": "(port) DO UPDATE SET name = excluded.name"}
+
+
+def outcome(link, sql):
+    """A statement's sorted rows, or else its tag, or else its SQLSTATE."""
+    try:
+        result = link.execute(sql)
+        return sorted(result.fetchall(), key=repr) if result.description else result.statusmessage
+    except psycopg.Error as error:
+        assert error.sqlstate, error
+        return "23505" if "(USING expression)" in str(error) else error.sqlstate
+
+
+def is_error(result):
+    return isinstance(result, str) and result[0].isdigit()
+
+
+def row_named(sql):
+    """The table and the key of a DELETE or of an INSERT of values."""
+    return re.search(r"(loads|staff) (?:WHERE \w+ = |VALUES \()([\w']+)", sql).groups()
+
+
+def random_write(rng, is_administrator):
+    key, port, kg = rng.randrange(4), rng.choice(["oslo", "oslo", "lima"]), rng.choice([0, 1, 3, 5, 5, 6, "DEFAULT", "DEFAULT", "NULL"])
+    insert = f"INSERT INTO loads VALUES ({key}, '{port}', {kg}, DEFAULT, now())"
+    return rng.choice([
+        insert,
+        insert,
+        insert + " ON CONFLICT (id) DO UPDATE SET kg = loads.kg + 1" * is_administrator,
+        f"UPDATE loads SET kg = kg + 1 WHERE id = {key}",
+        f"UPDATE loads SET kg = kg WHERE id = {key}",
+        f"UPDATE loads SET port = '{port}' WHERE id = {key}",
+        f"UPDATE loads SET kg = DEFAULT WHERE port = '{port}'",
+        f"DELETE FROM loads WHERE id = {key}",
+        f"INSERT INTO staff VALUES ('{port}', '{rng.choice(['ann', 'ann', 'bob'])}')",
+        "DELETE FROM staff WHERE port = 'lima'",
+        f"INSERT INTO log SELECT kg FROM loads WHERE id = {key}",
+    ])
+
+
+class Session:
+    """One connection to each of the two systems."""
+
+    def __init__(self, name, here, there):
+        self.name, self.here, self.there = name, here, there
+        self.has_snapshot, self.deleted, self.deleted_by_others = False, set(), set()
+        self.is_open, self.has_failed, self.has_written, self.savepoints = False, False, False, 0
+
+    def agree(self, sql):
+        here, there = outcome(self.here, sql), outcome(self.there, sql)
+        print(self.name, sql, here, file=sys.stderr)
+        assert here == there, f"PostgreSQL gave {there}"
+
+    def end(self, sql, scene):
+        self.agree(sql)
+        for other in scene.sessions:
+            other.deleted_by_others |= self.deleted
+        self.is_open, self.has_failed, self.has_written, self.savepoints = False, False, False, 0
+
+    def write(self, sql, scene):
+        replaces = " VALUES " in sql and "ON CONFLICT" not in sql
+        here, has_waited = outcome(self.here, sql), False
+        running = scene.thread.submit(outcome, self.there, f"{sql} ON CONFLICT {REPLACE[sql.split()[2]]}" if replaces else sql)
+        print(self.name, sql, here, file=sys.stderr)
+        while wait([running], 0.005).not_done:
+            for holder in scene.holders_of_locks_for(self):
+                holder.end("COMMIT", scene)
+                has_waited = True
+        there, self.has_written, self.has_failed = running.result(), True, is_error(here)
+        if here == "DELETE 1":
+            self.deleted.add(row_named(sql))
+        may_revive = self.has_snapshot and " VALUES " in sql and row_named(sql) in self.deleted_by_others
+        if not has_waited and there != "40001" and not may_revive:
+            assert here == there, f"PostgreSQL gave {there}"
+            return
+        commit = outcome(self.here, "COMMIT")
+        print(self.name, "COMMIT", commit, file=sys.stderr)
+        assert commit == ("ROLLBACK" if self.has_failed else "40001") or (commit, here) == ("COMMIT", there), f"PostgreSQL gave {there}"
+        self.there.execute("COMMIT" if commit == "COMMIT" else "ROLLBACK")
+        scene.conflicts += 1
+        self.end("ROLLBACK", scene)
+
+    def step(self, rng, scene):
+        choice, is_administrator = rng.random(), self.name != "ann"
+        if not self.is_open:
+            self.is_open, self.has_snapshot, self.deleted, self.deleted_by_others = True, rng.random() < 0.5, set(), set()
+            self.agree(f"BEGIN ISOLATION LEVEL {'REPEATABLE READ' if self.has_snapshot else 'READ COMMITTED'}")
+        elif self.savepoints and choice < (0.8 if self.has_failed else 0.06):
+            self.savepoints, self.has_failed = rng.randint(1, self.savepoints), False
+            self.agree(f"ROLLBACK TO s{self.savepoints}")
+        elif self.has_failed or choice < 0.2:
+            self.end(rng.choice(["COMMIT"] * 5 + ["ROLLBACK"]), scene)
+        elif choice < 0.3:
+            self.savepoints += 1
+            self.agree(f"SAVEPOINT s{self.savepoints}")
+        elif choice < 0.55:
+            views = ["TABLE total"] * 3 * (is_administrator and not self.has_written)
+            self.agree(rng.choice([*TABLES, *views, f"SELECT port, kg FROM loads WHERE id = {rng.randrange(4)}"]))
+        else:
+            self.write(random_write(rng, is_administrator), scene)
+
+
+class Scene:
+    def __init__(self, cluster, server):
+        def session(name, token=None):
+            addresses = [cluster.dsn(token=token), f"host=127.0.0.1 port={server.port} dbname=postgres user={name if token else 'postgres'}"]
+            return Session(name, *(psycopg.connect(address, autocommit=True) for address in addresses))
+
+        cluster.run(f"{SCHEMA}; CREATE MATERIALIZED {TOTAL}")
+        server.sql(f"{SCHEMA}; CREATE {TOTAL}; CREATE ROLE ann LOGIN; GRANT ALL ON loads, staff, log TO ann")
+        made = cluster.ask("POST", "/v1/tokens", '{"name": "ann", "subscribe": ["*"], "ingest": ["*"]}', "application/json")[1]
+        self.observer, self.thread, self.conflicts = session("observer"), ThreadPoolExecutor(1), 0
+        self.sessions = [session("one"), session("other"), session("ann", made["token"])]
+        self.pids = {each: each.there.info.backend_pid for each in self.sessions}
+
+    def holders_of_locks_for(self, waiter):
+        [(pids,)] = self.observer.there.execute("SELECT pg_blocking_pids(%s)", [self.pids[waiter]])
+        return [session for session, pid in self.pids.items() if pid in pids]
+
+
+def play(seed, steps=1000):
+    with rig.Cluster(workers=1, token="administrator-of-the-test") as cluster, Postgres() as server:
+        rng, scene = random.Random(seed), Scene(cluster, server)
+        for step in range(steps):
+            session = rng.choice(scene.sessions)
+            session.step(rng, scene)
+            if rng.random() < 0.05:
+                scene.observer.agree(rng.choice(UNRELATED_DDL).format(step))
+            for query in [] if session.is_open else TABLES:
+                scene.observer.agree(query)
+        assert scene.conflicts, "no two transactions have met"
+
+
+rig.options.bin = sys.argv[1]
+play(*map(int, sys.argv[2:]))
