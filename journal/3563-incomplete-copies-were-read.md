@@ -12,6 +12,8 @@ We first meant to keep the epochs in marks. But workers do not see marks, and a 
 
 A first copy now costs a second change of the catalog, and can be read a moment later. A subscription to a table without its first copy is refused, where it used to get an empty view. The catalog has a new field, which an import fills in from the old marks.
 
+A trial of the fix found one more reader: the transaction that created a table read it as empty. Its own catalog now goes through the same function.
+
 A statement that waits for a copy also used to stop at any problem whose text had its table's name. Gateways now tell each other the ids of the tables that are held up.
 
 The tests are in `replication::copies`.

@@ -23,7 +23,7 @@ pub(crate) fn complete_from(version: &Version, plan: &Plan) -> Result<Epoch> {
 }
 
 /// It is 0 if the plan reads no followed table, or only what was copied before an import.
-fn complete_since<'a>(catalog: &'a Catalog, plan: &'a Plan) -> Result<CatalogVersion> {
+pub(crate) fn complete_since<'a>(catalog: &'a Catalog, plan: &'a Plan) -> Result<CatalogVersion> {
     let (mut newest, mut seen) = (CatalogVersion(0), BTreeSet::new());
     let mut unvisited = Vec::from_iter(Some(plan).filter(|_| !catalog.copies.columns.is_empty()));
     while let Some(plan) = unvisited.pop() {

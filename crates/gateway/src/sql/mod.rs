@@ -342,6 +342,7 @@ impl Session {
             permit(&reader, catalog.catalog(), &command)?;
             if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &mut command {
                 catalog.resolve_views(plan);
+                catalog.check_copied(plan)?;
             }
             Ok((command, named))
         };

@@ -14,7 +14,7 @@ use freshet_sql::Statement;
 
 use super::Running;
 use super::commit::conflict;
-use crate::Result;
+use crate::{Result, copies};
 
 /// What one statement is bound to.
 #[derive(Clone)]
@@ -47,6 +47,11 @@ impl Schema {
         self.catalog().tables.get(&id).is_none_or(|table| {
             self.stored.catalog.tables[&id].live_columns().any(|(at, _)| table.columns[at].name.is_empty())
         })
+    }
+
+    /// Fails if the plan reads something that the transaction's DDL leaves to a copy, which begins only with the commit.
+    pub fn check_copied(&self, plan: &Plan) -> Result<()> {
+        self.own.as_ref().map_or(Ok(()), |own| copies::complete_since(own, plan).map(drop))
     }
 
     /// Rewrites a plan so that it reads no view that only the transaction has.
@@ -99,7 +104,9 @@ impl Ddl {
     pub async fn push(&mut self, running: &Running, run: Arc<[Statement]>) -> Result<()> {
         self.schema(running).await?;
         let (catalog, statements) = (self.catalog.take().expect("it was just made"), run.clone());
-        self.catalog = Some(running.compute(move || define(Arc::unwrap_or_clone(catalog), &[statements])).await?);
+        let base = self.base.clone();
+        self.catalog =
+            Some(running.compute(move || define(&base.catalog, Arc::unwrap_or_clone(catalog), &[statements])).await?);
         self.runs.push(run);
         Ok(())
     }
@@ -113,7 +120,9 @@ impl Ddl {
     pub async fn schema(&mut self, running: &Running) -> Result<Schema> {
         if self.catalog.is_none() {
             let (base, runs) = (self.base.clone(), self.runs.clone());
-            let again = move || define(Catalog { version: base.catalog.version.next(), ..base.catalog.clone() }, &runs);
+            let again = move || {
+                define(&base.catalog, Catalog { version: base.catalog.version.next(), ..base.catalog.clone() }, &runs)
+            };
             self.catalog = Some(running.compute(again).await?);
         }
         let makes_views = self.statements().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
@@ -141,7 +150,7 @@ impl Scope {
         if draft.version == self.base.next() {
             return Ok(());
         }
-        let after = define(draft.clone(), &self.runs)?;
+        let after = define(draft, draft.clone(), &self.runs)?;
         let Some((_, name)) = affected(draft, &after).find(|(it, _)| !self.affected.contains(it)) else {
             return Ok(());
         };
@@ -160,9 +169,10 @@ fn affected<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item =
     tables.map(|(id, table)| (Relation::Table(*id), &table.name)).chain(views)
 }
 
-fn define(mut catalog: Catalog, runs: &[Arc<[Statement]>]) -> Result<Arc<Catalog>> {
+fn define(base: &Catalog, mut catalog: Catalog, runs: &[Arc<[Statement]>]) -> Result<Arc<Catalog>> {
     for run in runs {
         freshet_sql::define(&mut catalog, run)?;
     }
+    copies::note_copies(base, &mut catalog);
     Ok(catalog.into())
 }

@@ -91,6 +91,22 @@ async fn sink_and_snapshot_read_uncopied_column_as_null() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_does_not_take_its_new_table_for_empty() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_PRICE}); INSERT INTO t VALUES (1, 5)"));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    for rest in [
+        "SELECT count(*) FROM t",
+        "CREATE MATERIALIZED VIEW n AS SELECT count(*) FROM t; TABLE n",
+        "CREATE TABLE own (id INT); INSERT INTO own SELECT id FROM t",
+    ] {
+        let script = format!("BEGIN; {} {rest}; COMMIT", postgres.follow("t", ID_AND_PRICE));
+        let refusal = cluster.client().sql(&script).await.unwrap_err();
+        assert!(refusal.to_string().contains("is not complete"), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn added_column_is_null_after_lost_slot() {
     let create = format!("CREATE TABLE t ({ID_AND_PRICE}); INSERT INTO t VALUES (1, 5)");
     let (postgres, _directory, mut cluster) = following(&create, "id INT PRIMARY KEY").await;
