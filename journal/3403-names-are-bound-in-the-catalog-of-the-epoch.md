@@ -12,10 +12,12 @@ A query was bound, waited, and then read the newest epoch. Only for a token unde
 We read two causes of the 503 from the code. The call that learns the newest catalog, before anything is changed, passed on the words "the outcome is unknown". And an error after a single statement had been applied kept its own hint.
 
 ## Fix
-`Reading::check_binding` has the statement bound again if something that it reads, or a plain view over that, has been renamed or redefined, or has got a namesake in another schema. The first 503 now says that no coordinator answers, and the second that the statement was applied.
+`Reading::check_binding` has the statement bound again if something that it reads or names has been renamed or redefined, or has got a namesake in another schema. The first 503 now says that no coordinator answers, and the second that the statement was applied.
+
+Our first version went only by what the plan reads. The test then failed, since the optimizer had left a plain view's table out.
 
 ## Cost
 Such a query is planned twice.
 
 ## Test
-`deploys::query_that_a_swap_overtakes_reads_old_view` in `crates/freshet/tests`. The wording of the 503 has none.
+`deploys::query_that_a_swap_overtakes_reads_old_view` in `crates/freshet/tests`. The same steps gave the old view's rows at f4be3051. The wording of the 503 has none.

@@ -28,7 +28,7 @@ use crate::backlog::Backlog;
 use crate::changes::Runs;
 use crate::channel::{Channel, Shape, State};
 use crate::readable::Skips;
-use crate::{Route, Shared, Version, changes, lock};
+use crate::{Route, Shared, Version, changes, disagreement, lock};
 
 /// Bounds the size of a round's answers when the gateway is behind.
 const ROUND_EPOCHS_MAX: u64 = 32;
@@ -48,9 +48,6 @@ const BASE_AGE_MAX: Duration = Duration::from_secs(10);
 /// A view stays watched for this long after its last subscriber, who may be a poller between two calls.
 const LINGER: Duration = Duration::from_secs(20);
 
-/// Listed in the status. More would tell an operator nothing new.
-const DISAGREEMENTS_MAX: usize = 8;
-
 #[derive(Default)]
 pub(crate) struct Channels(Mutex<Watched>);
 
@@ -60,8 +57,8 @@ struct Watched {
     channels: BTreeMap<ViewId, (Arc<Channel>, Instant)>,
     /// The catalog that their routes are from.
     routed_by: Arc<Version>,
-    /// The first that was found for each view. They are kept for as long as the view exists.
-    disagreements: BTreeMap<ViewId, String>,
+    /// The views and keyed tables whose replicas have disagreed, until the status shows that they are stopped.
+    disagreements: BTreeMap<ViewId, Failure>,
 }
 
 impl Channels {
@@ -85,8 +82,12 @@ impl Channels {
         }
     }
 
-    pub fn disagreements(&self) -> Vec<String> {
+    pub fn disagreements(&self) -> Vec<Failure> {
         lock(&self.0).disagreements.values().cloned().collect()
+    }
+
+    pub fn forget_disagreement(&self, view: ViewId) {
+        lock(&self.0).disagreements.remove(&view);
     }
 }
 
@@ -97,7 +98,7 @@ impl Shared {
         let id = source.changes_id().expect("late rows are not watched");
         self.reroute(version);
         let (mut watched, now) = (lock(&self.channels.0), Instant::now());
-        let Watched { channels, routed_by, .. } = &mut *watched;
+        let Watched { channels, routed_by, disagreements } = &mut *watched;
         // It may have been resumed or moved since it ended. If not, the workers will end the new channel too.
         if channels.get(&id).is_some_and(|(channel, _)| channel.state().ring.end().is_some()) {
             channels.remove(&id);
@@ -115,6 +116,7 @@ impl Shared {
             (Channel::new(id, created, Shape::new(name, columns, key), route, shown, &self.memory).into(), now)
         });
         *used = now;
+        disagreements.get(&id).into_iter().for_each(|failure| channel.state().ring.fail(failure.clone()));
         channel.clone()
     }
 
@@ -142,7 +144,6 @@ impl Shared {
                 self.recall.reroute();
             }
         }
-        watched.disagreements.retain(|id, _| catalog.views.contains_key(id));
         watched.routed_by = version.clone();
     }
 
@@ -305,10 +306,10 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
         if Arc::strong_count(channel) > 1 + state.catching_up.len() {
             *used = now;
         }
-        if let Err(Disagreement) = extend_ring(shared, channel, &mut state, round)
-            && disagreements.len() < DISAGREEMENTS_MAX
-        {
-            disagreements.entry(*id).or_insert_with(|| report_disagreement(channel, round));
+        if let Err(Disagreement) = extend_ring(shared, channel, &mut state, round) {
+            let failure = disagreement::failure(shared, channel, round.team, round.after);
+            state.ring.fail(disagreements.entry(*id).or_insert(failure).clone());
+            shared.recall.reroute();
         }
         // A view that has ended is never behind.
         let reached = if state.ring.end().is_some() { sealed.epoch } else { state.ring.head() };
@@ -378,21 +379,13 @@ fn extend_ring(
     if state.ring.head() < after {
         state.ring.skip_to(after, &run.skips);
     }
-    let agrees = state.ring.agrees_with(&run, after, upto);
+    if !state.ring.agrees_with(&run, after, upto) {
+        return Err(Disagreement);
+    }
     if state.ring.head() < upto {
         state.ring.append(run, upto);
     }
-    if agrees { Ok(()) } else { Err(Disagreement) }
-}
-
-fn report_disagreement(channel: &Channel, Round { team, after, sealed, .. }: &Round) -> String {
-    let report = format!(
-        "the replicas of view \"{}\" disagree: {team} has other changes after epoch {after}, up to {}, than were served. \
-         This is a bug, and subscribers may hold wrong rows. Create the view again",
-        channel.shape.name, sealed.epoch
-    );
-    tracing::error!("{report}");
-    report
+    Ok(())
 }
 
 /// When the recent epochs were published.

@@ -21,6 +21,7 @@ mod channel;
 mod chunks;
 mod deferred;
 mod delta;
+mod disagreement;
 mod encoded;
 mod feed;
 mod groups;
@@ -113,6 +114,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
             teams::run_feeds(&shared),
             teams::follow_catalog(&shared),
             teams::end_orphans(&shared),
+            disagreement::report(&shared),
             shared.pacer.run(shared.visible.subscribe(), message_rate),
             shared.live.sweep(&shared),
             shared.room_waits.sweep(),

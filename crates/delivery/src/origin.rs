@@ -37,6 +37,8 @@ pub(crate) struct Origin {
     pub unfit: Vec<InError>,
     /// The tables behind it that have a source, as of `checked`.
     pub fed_tables: Vec<TableId>,
+    /// Each [`crate::LivePlan::row_filter_id`].
+    pub row_filters: Box<[freshet_protocol::row_filters::RowFilterId]>,
     /// The subqueries of her policies.
     pub subqueries: Box<[Followed]>,
     /// Whether their rows have changed since her views and queries were planned.
@@ -111,6 +113,7 @@ impl Origin {
             concealed_errors: Vec::new(),
             unfit,
             fed_tables: Vec::new(),
+            row_filters: Box::default(),
             subqueries: Box::default(),
             has_new_members: false,
         };

@@ -163,6 +163,7 @@ impl Shared {
             unfit.push(query.refusal.as_error_of(&query.name));
         }
 
+        let row_filters = plans.iter().filter_map(|plan| plan.row_filter_id).collect();
         let mut sources = Vec::new();
         for (name, id) in views {
             let filtered = plans.iter().position(|plan| plan.definition.name == name).map(|at| plans.remove(at));
@@ -211,6 +212,7 @@ impl Shared {
             Followed { name, channel, live, filter: Filter::default() }
         };
         let mut origin = Origin::new(interest, queried, subscribed, underlying, unfit, version);
+        origin.row_filters = row_filters;
         origin.subqueries = subqueries.into_iter().map(follow).collect();
         Ok(Resolved::Following(followed.into(), origin.into()))
     }

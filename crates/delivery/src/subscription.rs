@@ -16,6 +16,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, ViewError};
+use freshet_protocol::row_filters::RowFilterId;
 use freshet_protocol::{Epoch, Name, PublicEpoch};
 use freshet_uplink::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -377,6 +378,10 @@ impl Subscription {
             (_, resumed @ Position::Resumed(held)) if held == epoch => resumed,
             _ => Position::Holding(epoch),
         };
+        if matches!(self.position, Position::Holding(_)) && !self.row_filters().is_empty() {
+            let sealed = self.shared.uplink.cluster().at_or_before(epoch);
+            sealed.into_iter().for_each(|at| self.shared.uplink.share_filter_uses(self.row_filters(), at.time));
+        }
         self.spoke = Instant::now();
         let is_up_to_date = epoch >= shown.epoch && !matches!(self.position, Position::Stranded(_));
         let was_cut_short = std::mem::take(&mut self.was_cut_short);
@@ -464,6 +469,19 @@ impl Subscription {
         at.catalog.version >= defined_in && self.followed.iter().all(is_readable)
     }
 
+    /// Whether one who comes back with this epoch holds the rows that it has there.
+    fn are_her_rows_known(&self, at: &Sealed) -> bool {
+        // She may have read a query over `now()` at any moment of a rest.
+        let is_ambiguous = at.may_rest && self.all_followed().flat_map(|it| &it.live).any(|live| live.follows_time());
+        let has_same_filters =
+            self.row_filters().iter().all(|filter| self.shared.uplink.cluster().has_served(*filter, at));
+        !is_ambiguous && has_same_filters && self.is_readable_at(at)
+    }
+
+    fn row_filters(&self) -> &[RowFilterId] {
+        self.origin.as_ref().map_or(&[], |origin| &origin.row_filters)
+    }
+
     /// Its views and queries, and the subqueries of her policies.
     fn all_followed(&self) -> impl Iterator<Item = &Followed> {
         self.followed.iter().chain(self.origin.iter().flat_map(|origin| &origin.subqueries))
@@ -500,11 +518,8 @@ impl Subscription {
             Position::Stranded(least) => Box::pin(self.hand_over_or_snapshot(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
-                // A view's first rows come in no delta, so it can't be followed from before it was built.
                 let sealed = self.shared.uplink.cluster().at_or_before(epoch);
-                // Nor is it known at which moment of a rest she has read a query over `now()`.
-                let follows_time = self.all_followed().flat_map(|it| &it.live).any(|live| live.follows_time());
-                let is_known = sealed.is_some_and(|at| self.is_readable_at(&at) && !(at.may_rest && follows_time));
+                let is_known = sealed.is_some_and(|at| self.are_her_rows_known(&at));
                 self.position = if is_known { Position::Resumed(epoch) } else { Position::Stranded(epoch) };
                 Step::Again
             }

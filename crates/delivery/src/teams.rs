@@ -147,11 +147,6 @@ impl Delivery {
     pub async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
         self.0.until_readable(routes, least).await
     }
-
-    /// Each view of which two teams have given different changes, in words for an operator.
-    pub fn disagreements(&self) -> Vec<String> {
-        self.0.channels.disagreements()
-    }
 }
 
 impl Shared {

@@ -249,6 +249,7 @@ fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, sele
     })?;
     Ok(LivePlan {
         memory: Some(memory),
+        row_filter_id: row_filter.as_ref().and_then(|_| grant.row_filter_id(&version.catalog, source)),
         definition: Definition { name, columns, key, plan, source, row_filter },
         query,
         declared,

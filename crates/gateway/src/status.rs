@@ -144,7 +144,14 @@ impl Gateway {
         let diverted = |diversion| crate::late::problem(diversion, &version.catalog, self.uplink.now());
         cluster.problems.extend(cluster.diversions.iter().filter_map(diverted));
         let stops = stopped.list(&version.catalog, |epoch| self.uplink.public(epoch));
-        cluster.problems.extend(self.delivery.disagreements());
+        let disagreements =
+            stops.iter().filter(|stop| stop.code == freshet_protocol::results::Failure::REPLICAS_DISAGREE);
+        cluster.problems.extend(disagreements.map(|stop| {
+            format!(
+                "the {} \"{}\" was stopped, since {}. This is a bug. Report it, and RESUME",
+                stop.kind, stop.name, stop.message
+            )
+        }));
         let is_divided = cluster.teams.iter().any(|team| team.name.always_holds_back() && !team.name.is_first());
         let mut forks = Vec::new();
         for team in &mut cluster.teams {

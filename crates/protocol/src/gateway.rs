@@ -57,6 +57,11 @@ pub enum Request {
     Lend(TeamId),
     /// This gateway has read these tables' sources to their ends. All gateways get a [`Notice::CaughtUp`].
     CaughtUp(Vec<(TableId, CaughtUp)>),
+    /// What this gateway has served, and on connecting all that it knows. All gateways get a [`Notice::FilterUses`].
+    FilterUses(Vec<crate::row_filters::FilterUse>),
+    /// Two replicas have given different changes of this view or keyed table, so every team is to stop it. The gateway
+    /// repeats this until the status shows that.
+    Disagreement(crate::results::Failure),
 }
 
 /// From `epoch` on, a table has every change that its source had at the time `as_of`, by the epochs' clock.
@@ -415,6 +420,8 @@ pub enum Notice {
     LateBatches(Vec<LateBatch>),
     /// On connecting, all that is known. Afterwards, whatever a gateway tells.
     CaughtUp(Vec<(TableId, CaughtUp)>),
+    /// On connecting, all that is known. Afterwards, whatever a gateway tells.
+    FilterUses(Vec<crate::row_filters::FilterUse>),
 }
 
 /// What only one gateway can know, and every gateway's status must show.

@@ -17,6 +17,7 @@ mod numbering;
 mod objects;
 pub mod peer;
 pub mod results;
+pub mod row_filters;
 pub mod runs;
 pub mod status;
 pub mod step;

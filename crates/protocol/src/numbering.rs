@@ -6,6 +6,8 @@
 //! every other copy that has run before. A wrong clock only moves the gap, and epochs take so few of the numbers that
 //! they still hardly ever meet.
 //!
+//! A new cluster counts its age from [`Numbering::ORIGIN`], so its first gap takes in the numbers of every cluster that it may have replaced.
+//!
 //! Among the nodes, in their logs and in the store, epochs are consecutive. A gateway translates at its edge.
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +34,9 @@ struct Gap {
 }
 
 impl Numbering {
+    /// The start of 2025. Until 2056 the numbers then have at most 15 digits, which any client reads exactly.
+    pub const ORIGIN: Timestamp = Timestamp(1_735_689_600_000_000);
+
     /// How many numbers to skip at `now`, after the `newest` epoch, if the numbers count microseconds from `origin`.
     pub fn gap(&self, newest: Epoch, origin: Timestamp, now: Timestamp) -> u64 {
         let micros = now.0.saturating_sub(origin.0).saturating_sub_unsigned(self.public(newest).0);
@@ -64,12 +69,12 @@ impl Numbering {
 
     /// As [`Numbering::epoch`], for the number that a subscriber holds. No gap may be missing up to the `newest` epoch.
     ///
-    /// The original of a restored cluster goes on leaving gaps, and so may get beyond any that the restore has left. A
-    /// number that is far ahead of a restored cluster therefore counts as one in that gap.
+    /// A number that is far ahead is another cluster's: a younger one's, or that of the original of a restored one. It counts
+    /// as one in the gap that the restore has left, or else as one from before the first epoch.
     pub fn held_epoch(&self, public: PublicEpoch, newest: Epoch) -> Result<Epoch, Epoch> {
         let epoch = self.epoch(public)?;
         let is_far_ahead = epoch.0.saturating_sub(newest.0) > WAITING_MAX;
-        self.last_before_restore(newest).filter(|_| is_far_ahead).map_or(Ok(epoch), Err)
+        if is_far_ahead { Err(self.last_before_restore(newest).unwrap_or_default()) } else { Ok(epoch) }
     }
 
     /// The last epoch of the backup that the cluster was last restored from. A gap and a leap follow it.
@@ -101,7 +106,7 @@ mod tests {
     fn long_outage_overtakes_restored_cluster() {
         let (mut numbering, far) = (Numbering::default(), PublicEpoch(1 << 50));
         numbering.skip(Epoch(3), 1 << 45);
-        assert!(numbering.held_epoch(far, Epoch(9)).is_ok(), "a cluster that was never restored waits");
+        assert_eq!(numbering.held_epoch(far, Epoch(9)), Err(Epoch(0)), "it is a younger cluster's");
         for last in [9, 2 * RESTORE_LEAP_MIN] {
             let newest = Epoch(last + RESTORE_LEAP_MIN + 5);
             numbering.skip(Epoch(last), 1 << 40);

@@ -309,6 +309,7 @@ impl Failure {
         Failure::stopped(view, "out_of_memory", "the view, or one that it reads, was stopped for lack of memory")
     }
 
+    pub const REPLICAS_DISAGREE: &str = "replicas_disagree";
     pub const ROW_TOO_WIDE: &str = "row_too_wide";
 
     /// What the user can do about it.
@@ -317,6 +318,8 @@ impl Failure {
             "Narrow the live query, or make a materialized view of it. The view that it reads is running."
         } else if self.code == Failure::ROW_TOO_WIDE {
             "Delete that row, or use a gateway whose --memory is over twice its size. The view is running."
+        } else if self.code == Failure::REPLICAS_DISAGREE {
+            "This is a bug in Freshet. Please report it, and send ALTER MATERIALIZED VIEW name RESUME."
         } else {
             "Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME."
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{LateBatch, Problems, Sealed, Sequence};
+use freshet_protocol::row_filters::{FilterUse, FilterUses, RowFilterId};
 use freshet_protocol::status::{ClusterState, Status};
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{Epoch, Name, Numbering, Owners, PublicEpoch, TableId, TeamId, Timestamp};
@@ -41,6 +42,7 @@ pub struct Cluster {
     /// The problems of each other gateway, and when it told them.
     problems: BTreeMap<Name, (Problems, Instant)>,
     pub(crate) caught_up: History,
+    pub(crate) filter_uses: FilterUses,
 }
 
 #[derive(Debug)]
@@ -117,6 +119,15 @@ impl Cluster {
     /// That epoch, or the nearest later one that is known.
     pub fn at_or_after(&self, epoch: Epoch) -> Option<Sealed> {
         self.sealed.range(epoch..).next().map(|(_, sealed)| sealed.clone())
+    }
+
+    /// Whether its reader is known to have got the rows of this epoch through this filter.
+    pub fn has_served(&self, filter: RowFilterId, at: &Sealed) -> bool {
+        self.filter_uses.was_only(filter, at.time, self.newest().unwrap_or_default().time)
+    }
+
+    pub(crate) fn add_filter_uses(&mut self, uses: &[FilterUse]) {
+        self.filter_uses.add(uses, self.newest().unwrap_or_default().time);
     }
 
     /// Whether the team is known to have skipped this epoch.

@@ -31,6 +31,7 @@ use freshet_protocol::gateway::{
     TableRules, TeamRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::results::{Answer, Question, Reply, Shortfall, Source};
+use freshet_protocol::row_filters::{FilterUse, RowFilterId};
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{
     CatalogVersion, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, TeamId, Timestamp, Vnode,
@@ -66,6 +67,9 @@ const TOO_OLD_WAIT_MAX: Duration = Duration::from_secs(2);
 const TWIN_WAIT_MAX: Duration = Duration::from_millis(250);
 /// Sources are asked for their ends about once a second. One that was at its end this recently has no lag.
 const SOURCE_LAG_MIN: Duration = Duration::from_secs(2);
+
+/// The use of a row filter is told at least this far in advance, and for twice as long, so that not each message costs one.
+const FILTER_USE_LEAD: Duration = Duration::from_secs(2);
 
 /// Why a request has no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -251,6 +255,22 @@ impl Uplink {
     /// Tells the other gateways all problems of this one. They forget them unless it is repeated every second.
     pub fn share_problems(&self, problems: Problems) {
         self.command(Command::ShareProblems(problems));
+    }
+
+    /// Tells all gateways that the epoch of this time is served through these row filters.
+    pub fn share_filter_uses(&self, filters: &[RowFilterId], time: Timestamp) {
+        let known = &self.cluster().filter_uses;
+        let untold =
+            filters.iter().filter(|id| !known.covers(**id, time) || !known.covers(**id, time + FILTER_USE_LEAD));
+        let uses = Vec::from_iter(untold.map(|&id| FilterUse { id, from: time, until: time + 2 * FILTER_USE_LEAD }));
+        if !uses.is_empty() {
+            self.command(Command::ShareFilterUses(uses));
+        }
+    }
+
+    /// Has every team stop a view or a keyed table whose replicas disagree. If the request gets through, the status shows that.
+    pub fn report_disagreement(&self, failure: freshet_protocol::results::Failure) {
+        self.command(Command::Tell(Request::Disagreement(failure)));
     }
 
     /// Tells all gateways that the sealed epochs have all that these tables' sources had at those moments.

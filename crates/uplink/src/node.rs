@@ -7,6 +7,7 @@ use std::time::Duration;
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
 use freshet_protocol::gateway::{Notice, Problems, Request};
 use freshet_protocol::results::{Answer, Question};
+use freshet_protocol::row_filters::FilterUse;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Epoch, Message, Name, Peer};
 use freshet_store::Store;
@@ -29,6 +30,7 @@ pub(crate) enum Command {
     /// A request that has no answer, and may be lost.
     Tell(Request),
     ShareProblems(Problems),
+    ShareFilterUses(Vec<FilterUse>),
     Ask(Replica, Question, Audience, oneshot::Sender<Answers>),
 }
 
@@ -42,6 +44,8 @@ pub(crate) struct Node {
     cluster: watch::Sender<Cluster>,
     segments: Segments,
     requests: Requests,
+    /// They go to the leader together, at the next tick.
+    prolonged_uses: Vec<FilterUse>,
     /// By replica.
     questions: BTreeMap<Replica, Questions>,
     /// Each other reference is a [`crate::Staging`].
@@ -65,6 +69,7 @@ impl Node {
             cluster,
             segments: Segments::new(store),
             requests: Requests::default(),
+            prolonged_uses: Vec::new(),
             questions: BTreeMap::new(),
             stagings: Arc::default(),
         }
@@ -107,6 +112,15 @@ impl Node {
             Command::Tell(request) => self.link.send(&mut self.network, Message::Request(request)),
             Command::ShareProblems(problems) => {
                 self.link.send(&mut self.network, Message::Request(Request::Problems(self.name.clone(), problems)));
+            }
+            Command::ShareFilterUses(uses) => {
+                let can_wait = uses.iter().all(|it| self.cluster.borrow().filter_uses.covers(it.id, it.from));
+                self.note(Notice::FilterUses(uses.clone()));
+                if can_wait {
+                    self.prolonged_uses.extend(uses);
+                } else {
+                    self.obey(Command::Tell(Request::FilterUses(uses)));
+                }
             }
             Command::Ask(replica, question, audience, reply) => {
                 self.questions_of(replica).ask(question, audience, reply)
@@ -177,6 +191,8 @@ impl Node {
             Notice::Status(status) => {
                 if !std::mem::replace(&mut self.greeted, true) {
                     tracing::info!(coordinator = %status.coordinator, "connected");
+                    let lists = self.cluster.borrow().filter_uses.lists();
+                    lists.into_iter().for_each(|uses| self.obey(Command::Tell(Request::FilterUses(uses))));
                 }
                 self.cluster.send_modify(|cluster| cluster.set_status(status));
             }
@@ -187,6 +203,10 @@ impl Node {
             // Nobody waits for this, so nobody is woken.
             Notice::CaughtUp(tables) => drop(self.cluster.send_if_modified(|cluster| {
                 tables.into_iter().for_each(|(table, told)| cluster.caught_up.add(table, told));
+                false
+            })),
+            Notice::FilterUses(uses) => drop(self.cluster.send_if_modified(|cluster| {
+                cluster.add_filter_uses(&uses);
                 false
             })),
             Notice::Placement { replica, generation, epoch, names, owners } => {
@@ -206,6 +226,11 @@ impl Node {
         self.greet();
         if Arc::strong_count(&self.stagings) > 1 {
             self.obey(Command::Tell(Request::Staging));
+        }
+        if let uses = std::mem::take(&mut self.prolonged_uses)
+            && !uses.is_empty()
+        {
+            self.obey(Command::Tell(Request::FilterUses(uses)));
         }
         self.requests.expire(now);
         if self.born().is_none() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_protocol::control::Order;
 use freshet_protocol::gateway::{Notice, Request, Verdict};
-use freshet_protocol::team::Replica;
+use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{Epoch, Message, Peer};
 use tokio::time::Instant;
 
@@ -84,6 +84,15 @@ impl Leader {
                 self.sealer.caught_up.hear(&tables);
                 self.notify_all(&Notice::CaughtUp(tables));
             }
+            Request::FilterUses(uses) => {
+                self.filter_uses.add(&uses, self.ledger.sealed().time);
+                self.notify_all(&Notice::FilterUses(uses));
+            }
+            Request::Disagreement(failure) => {
+                for crew in self.crews.values_mut().filter(|crew| crew.id.twin == Twin::A) {
+                    crew.steering.demand_stop(failure.clone());
+                }
+            }
             Request::Lend(team) => {
                 let lender = self.ledger.replicas_of(&team).max_by_key(|replica| replica.checkpoint.epoch);
                 let lender = lender.map_or(Replica::of(&team), |replica| replica.id.clone());
@@ -121,6 +130,7 @@ impl Leader {
     fn welcome(&mut self, now: Instant, peer: &Peer) {
         self.notify([peer], &Notice::Numbering(self.ledger.numbering.clone()));
         self.notify([peer], &Notice::CaughtUp(self.sealer.caught_up.list(&self.ledger)));
+        self.filter_uses.lists().into_iter().for_each(|uses| self.notify([peer], &Notice::FilterUses(uses)));
         if let Some(time) = self.timekeeper.times(now) {
             self.notify([peer], &Notice::Time(time));
         }

@@ -67,6 +67,7 @@ pub struct Leader {
     /// When any of them was last heard from.
     gateway_heard: Instant,
     runners: runners::Runners,
+    filter_uses: freshet_protocol::row_filters::FilterUses,
     /// To be sent when the entry in flight is durable.
     promised: Vec<(Asker, Verdict)>,
     withheld: VecDeque<gateways::Withheld>,
@@ -130,6 +131,7 @@ impl Leader {
             door: door::Door::default(),
             gateways: BTreeSet::new(),
             runners: runners::Runners::default(),
+            filter_uses: Default::default(),
             gateway_heard: now,
             promised: Vec::new(),
             withheld: VecDeque::new(),

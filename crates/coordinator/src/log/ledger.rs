@@ -166,7 +166,8 @@ impl Ledger {
 
     /// What a coordinator records that takes over at `now`, and has not seen the log grow.
     pub fn skip(&self, now: Timestamp) -> Option<Record> {
-        Some(Record::Skipped(self.numbering.gap(self.sealed().epoch, self.numbered_from?, now)))
+        let numbers = self.numbering.gap(self.sealed().epoch, self.numbered_from.unwrap_or(Numbering::ORIGIN), now);
+        (numbers > 0).then_some(Record::Skipped(numbers))
     }
 
     /// No later entry will name a segment or a catalog that was born before this epoch. It never goes back.

@@ -99,7 +99,7 @@ pub struct Doctor {
     suspects: BTreeMap<Name, Instant>,
     /// Each time that a worker lately could not reach a peer, or be reached by one.
     quarrels: Vec<(Name, Instant)>,
-    warden: Warden,
+    pub warden: Warden,
     /// Since when joiners have waited for the members to flush their state, and when those were last told to.
     delayed_join: Option<(Instant, Option<Instant>)>,
     /// When a member last found damage that another has taken over reading.

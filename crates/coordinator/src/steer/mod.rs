@@ -294,7 +294,12 @@ impl Steering {
                 for failure in &stops.views {
                     tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                 }
-                let views = stops.views.iter().map(|stop| stop.view).filter(|it| !it.is_replan() && !it.is_narrowing());
+                // A sink is not to get any more of a view whose changes are in doubt.
+                let sound = stops
+                    .views
+                    .iter()
+                    .filter(|stop| stop.code != freshet_protocol::results::Failure::REPLICAS_DISAGREE);
+                let views = sound.map(|stop| stop.view).filter(|it| !it.is_replan() && !it.is_narrowing());
                 stopped.extend(views.chain(stops.tables.stopped.keys().map(|table| ViewId(table.0))));
                 stops.views.extend(stops.remedy.iter().flat_map(Remedy::stops));
                 (tables, lifted, remedy) = (stops.tables, stops.lifted, stops.remedy);
@@ -374,6 +379,11 @@ impl Steering {
         });
         records.push(ReplicaRecord::Members(Arc::new(members)));
         records
+    }
+
+    /// Has the next generation do without a view or a keyed table, if the team has it.
+    pub fn demand_stop(&mut self, failure: freshet_protocol::results::Failure) {
+        self.doctor.warden.demanded.insert(failure.view, failure);
     }
 
     /// The epoch with which a new generation has caught up. A team that may fall behind only has to get back to where it

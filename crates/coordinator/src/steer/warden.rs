@@ -1,10 +1,11 @@
 //! Decides which views and tables must be stopped so that the others can go on.
 //!
-//! There are four ways to be stopped:
+//! There are five ways to be stopped:
 //! 1. A worker halts, and names the culprit.
 //! 2. Workers keep dying while they report the same suspect. This finds what the kernel kills them for.
 //! 3. Something has been dropped, and an older epoch, which still has it, is stuck. A replan is stopped too if an object can't be read.
 //! 4. A view keeps a worker's memory or disk full, although its input is held back and checkpoints go on.
+//! 5. A gateway has found that its replicas disagree.
 //!
 //! A view that is only costly is not stopped. See [`super::forking`].
 //!
@@ -70,6 +71,7 @@ pub(super) const OUT_OF_MEMORY: Reason = ("out_of_memory", "an epoch's input to 
 const KILLS_WORKERS: Reason =
     ("worker_died", "workers kept dying while they computed it, most likely for lack of memory");
 const BUG: Reason = ("internal_error", "its input met a bug, which a worker has logged");
+const DISAGREEMENT: Reason = (Failure::REPLICAS_DISAGREE, "its replicas disagree");
 const UNREADABLE: Reason = ("internal_error", "an object in the store could not be read");
 pub(super) const DROPPED: Reason = (freshet_protocol::stop::DROPPED, "it was dropped");
 
@@ -235,6 +237,8 @@ impl Shortage {
 
 #[derive(Default)]
 pub struct Warden {
+    /// What gateways want stopped, until it is. A keyed table goes by its own number.
+    pub demanded: BTreeMap<ViewId, Failure>,
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
     shortage: Option<Shortage>,
@@ -301,6 +305,17 @@ impl Warden {
             stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
         }
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
+        self.demanded.retain(|view, failure| {
+            let table = TableId(view.0);
+            if ledger.id.team.is_default() && ledger.tables.contains_key(&table) && !members.has_stopped_table(table) {
+                stops.add(&Culprit::Table(table), DISAGREEMENT);
+            } else if ledger.computes(*view) && !members.has_stopped(*view) {
+                stops.views.push(failure.clone());
+            } else {
+                return false;
+            }
+            true
+        });
         forking::decide(&costly, ledger, &mut stops);
         spare_ended_replans(ledger, &mut stops);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);

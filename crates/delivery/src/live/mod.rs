@@ -100,6 +100,8 @@ pub struct UnfitQuery {
 /// A live query that is ready to run.
 pub struct LivePlan {
     pub definition: Definition,
+    /// Of its row filter, if her next token may give her another.
+    pub row_filter_id: Option<freshet_protocol::row_filters::RowFilterId>,
     /// Compiled from the definition.
     pub query: Query,
     /// As [`freshet_plan::Table::declared`].

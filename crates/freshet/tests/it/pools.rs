@@ -303,7 +303,7 @@ fn falsify(store: &Path, from: &[u8; 4], to: &[u8; 4]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_difference_between_two_pools_is_a_problem_until_the_view_is_replaced() {
+async fn a_difference_between_two_pools_stops_the_view_until_it_is_resumed() {
     let (_directory, mut cluster) = cluster(|layout| freshet_launch::Layout { workers: 1, ..layout }).await;
     let (client, late) = (cluster.client(), cluster.add_to_pool("late").unwrap());
     cluster.settle().await.unwrap();
@@ -311,7 +311,15 @@ async fn a_difference_between_two_pools_is_a_problem_until_the_view_is_replaced(
     client.sql(&format!("CREATE TABLE t (port TEXT); CREATE {view}")).await.unwrap();
     let mut subscription = Subscription::new(client.clone(), &["twice"]);
     subscription.next().await.unwrap();
-    tokio::spawn(async move { while subscription.next().await.is_ok() {} });
+    let end = tokio::spawn(async move {
+        loop {
+            let message: serde_json::Value =
+                serde_json::from_str(subscription.next_json().await.unwrap().get()).unwrap();
+            if message["type"] == "end" {
+                return message;
+            }
+        }
+    });
     // A gateway compares from the next question on that it asks each pool, and one is always under way.
     let watched = client.status().await.unwrap().sealed_epoch;
     let is_past = |pool: &freshet_client::PoolStatus| pool.visible_epoch > watched + 1;
@@ -326,8 +334,16 @@ async fn a_difference_between_two_pools_is_a_problem_until_the_view_is_replaced(
     until_problem(&cluster, &["\"twice\"", "disagree", "late"]).await;
     let metrics = reqwest::get(client.gateways()[0].join("/metrics").unwrap()).await.unwrap().text().await.unwrap();
     assert!(metrics.lines().any(|line| line == "freshet_problems 1"), "{metrics}");
+    assert_eq!(end.await.unwrap()["error"]["code"], "replicas_disagree");
+    let other = cluster.add(freshet_launch::Role::Gateway).unwrap();
+    let other = cluster.client_of(&other);
+    let is_refused =
+        async || other.sql("TABLE twice").await.is_err_and(|it| it.to_string().contains("replicas_disagree"));
+    until("a gateway that has compared nothing to refuse the view", is_refused).await;
 
-    client.sql(&format!("CREATE OR REPLACE {view}")).await.unwrap();
+    client.sql("ALTER MATERIALIZED VIEW twice RESUME").await.unwrap();
+    let news = other.fetch(&["twice".into()], Some(sent), std::time::Duration::from_secs(60)).await.unwrap();
+    assert!(matches!(news[..], [freshet_client::Message::Snapshot { .. }]), "{news:?}");
     until("the problem's end", async || client.status().await.unwrap().problems.is_empty()).await;
 }
 

@@ -6,6 +6,7 @@
 //!
 //! A JWT stands for one of those tokens, which it names as its role, and adds claims for policies to read.
 
+mod filter_id;
 mod jwt;
 
 use std::collections::{BTreeMap, HashMap};

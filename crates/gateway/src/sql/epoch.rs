@@ -5,14 +5,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_delivery::{Route, Unreadable, Version};
-use freshet_plan::{Catalog, Plan, Relation};
+use freshet_plan::{Catalog, Plan, Relation, cut_name};
 use freshet_protocol::gateway::{Keys, Sealed};
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::status::{WorkerState, WorkerStatus};
 use freshet_protocol::{DEFAULT_POOL, Epoch};
+use freshet_sql::Statement;
 use freshet_uplink::Cluster;
 use tokio::time::sleep;
 
+use super::Running;
 use super::select::{patiently, stored_sources};
 use super::write::tables_behind;
 use crate::rest::reads_now;
@@ -35,7 +37,7 @@ pub(super) struct Reading<'a> {
 }
 
 impl Gateway {
-    /// For these plans together, which were bound in this version. Fails if they read something that has yet to be copied.
+    /// For these plans together, which were bound in this version. Fails if they read something that has yet to be copied, or is in doubt.
     pub(super) async fn reading<'a>(
         &'a self,
         bound: &'a Version,
@@ -47,6 +49,10 @@ impl Gateway {
             complete_from = complete_from.max(copies::complete_from(bound, plan)?);
         }
         let sources = Vec::from_iter(plans.iter().flat_map(|it| stored_sources(it, bound)).map(|(source, _)| source));
+        let is_read = |failure: &Failure| sources.iter().any(|source| source.changes_id() == Some(failure.view));
+        if let Some(failure) = self.delivery.disagreements().into_iter().find(is_read) {
+            return Err(failure.into());
+        }
         let least = if sources.is_empty() { least } else { least.max(bound.since) };
         let needs_time = plans.iter().any(|plan| reads_now(plan));
         let mut reading =
@@ -150,29 +156,43 @@ impl Reading<'_> {
     }
 
     /// An epoch must not be read under other names, columns or policies than its own. The error has the statement bound again.
-    pub async fn check_binding(&self, at: &Sealed, obeys_policies: bool) -> Result<()> {
+    pub async fn check_binding(&self, at: &Sealed, running: &Running) -> Result<()> {
         if at.catalog.version <= self.bound.catalog.version {
             return Ok(());
         }
         let newest = self.gateway.delivery.catalogs().newest().await?;
-        if is_bound_alike(self.bound, &newest, &self.sources, obeys_policies) {
+        let changed = changed_relations(self.bound, &newest, running.grant().reader().is_some());
+        let read = self.sources.iter().map(|source| Relation::from(*source));
+        let named = running.statement().get().into_iter().flat_map(|it| named_relations(&self.bound.catalog, it));
+        if changed.is_empty() || !read.chain(named).any(|relation| changed.contains(&relation)) {
             return Ok(());
         }
         Err(Error::new(Kind::NotFound, "undefined_object", "something that the query reads has just changed"))
     }
 }
 
-/// Whether a query over these sources means the same in both versions, and in all between.
-fn is_bound_alike(bound: &Version, newest: &Version, sources: &[Source], obeys_policies: bool) -> bool {
+fn relations(catalog: &Catalog) -> impl Iterator<Item = (Relation, &str)> {
+    let tables = catalog.tables.iter().map(|(id, table)| (Relation::Table(*id), &*table.name));
+    tables.chain(catalog.views.iter().map(|(id, view)| (Relation::View(*id), &*view.name)))
+}
+
+/// All that a statement may name, also through plain views. Its plan has neither those nor what the optimizer has left out.
+fn named_relations(catalog: &Catalog, statement: &Statement) -> BTreeSet<Relation> {
+    let words = BTreeSet::from_iter(statement.words().iter().map(|word| cut_name(word).to_owned()));
+    let named = relations(catalog).filter(|(_, name)| words.contains(catalog.split_name(name).1));
+    let (mut unvisited, mut found) = (Vec::from_iter(named.map(|(relation, _)| relation)), BTreeSet::new());
+    while let Some(relation) = unvisited.pop() {
+        if let (true, Relation::View(id)) = (found.insert(relation), relation) {
+            let plain = catalog.views.get(&id).filter(|view| view.materialized.is_none());
+            unvisited.extend(plain.into_iter().flat_map(|view| &view.reads));
+        }
+    }
+    found
+}
+
+/// Those of the `bound` version whose names have not meant the same in all versions up to the `newest`.
+fn changed_relations(bound: &Version, newest: &Version, obeys_policies: bool) -> BTreeSet<Relation> {
     let (then, now) = (&bound.catalog, &newest.catalog);
-    let read = BTreeSet::from_iter(sources.iter().map(|source| Relation::from(*source)));
-    // A plan does not say which plain views it came through, so all count that it may have.
-    let plain = then.views.iter().filter(|(_, view)| view.materialized.is_none()).map(|(id, _)| Relation::View(*id));
-    let may_be_named = |view: &Relation| {
-        let behind = then.relations_behind([*view]);
-        !behind.is_disjoint(&read) || !behind.iter().any(|it| is_stored(then, *it))
-    };
-    let named = Vec::from_iter(plain.filter(may_be_named).chain(read.iter().copied()));
     // Versions are compared, since a name or a policy may have been changed and changed back.
     let history = |catalog: &Catalog, relation: Relation| {
         let named =
@@ -186,15 +206,12 @@ fn is_bound_alike(bound: &Version, newest: &Version, sources: &[Source], obeys_p
         !obeys_policies && added.is_some_and(|added| !added.is_empty())
     };
     // A namesake in another schema may come first on the search path.
-    let own_names = BTreeSet::from_iter(named.iter().map(|relation| then.split_name(then.describe(*relation).0).1));
-    let is_new_namesake = |name: &String| {
-        bound.find(name).is_none() && newest.find(name).is_some() && own_names.contains(now.split_name(name).1)
+    let new_names = relations(now).filter(|(_, name)| bound.find(name).is_none() && newest.find(name).is_some());
+    let new_names = BTreeSet::from_iter(new_names.map(|(_, name)| now.split_name(name).1));
+    let has_changed = |&(relation, name): &(Relation, &str)| {
+        history(then, relation) != history(now, relation) && !has_only_grown(relation)
+            || bound.find(name) != newest.find(name)
+            || new_names.contains(then.split_name(name).1)
     };
-    named.iter().all(|it| history(then, *it) == history(now, *it) || has_only_grown(*it))
-        && named.iter().map(|it| then.describe(*it).0).all(|name| bound.find(name) == newest.find(name))
-        && !now.tables.values().map(|it| &it.name).chain(now.views.values().map(|it| &it.name)).any(is_new_namesake)
-}
-
-fn is_stored(catalog: &Catalog, relation: Relation) -> bool {
-    !matches!(relation, Relation::View(id) if catalog.views.get(&id).is_some_and(|view| view.materialized.is_none()))
+    relations(then).filter(has_changed).map(|(relation, _)| relation).collect()
 }

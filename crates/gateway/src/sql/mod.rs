@@ -255,6 +255,7 @@ impl Session {
             return Ok(Outcome::Rows(rows.into()));
         }
         let running = self.start()?;
+        running.statement().get_or_init(|| statement.clone());
         let mut schema = self.schema(&running, statement.touches_rows()).await?;
         loop {
             // What looks wrong, or gone, may be so only in a catalog that is no longer the newest.

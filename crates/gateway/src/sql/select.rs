@@ -157,7 +157,7 @@ impl Running {
             let routes = &reading.routes;
             let readable = || async {
                 let at = reading.epoch(pinned.as_ref()).await?;
-                reading.check_binding(&at, self.grant().reader().is_some()).await?;
+                reading.check_binding(&at, self).await?;
                 Ok::<_, Error>(Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at })
             };
             let mut at = readable().await?;

@@ -86,6 +86,7 @@ struct Shared {
     gateway: Gateway,
     spent_micros: AtomicU64,
     _slot: QuerySlot,
+    statement: std::sync::OnceLock<freshet_sql::Statement>,
 }
 
 impl Gateway {
@@ -100,7 +101,10 @@ impl Gateway {
     }
 
     fn running(&self, grant: &Grant, _slot: QuerySlot) -> Running {
-        Running(Arc::new(Shared { gateway: self.clone(), spent_micros: 0.into(), _slot }), grant.clone())
+        Running(
+            Arc::new(Shared { gateway: self.clone(), spent_micros: 0.into(), _slot, statement: Default::default() }),
+            grant.clone(),
+        )
     }
 }
 
@@ -116,6 +120,11 @@ impl Running {
     /// The same statement, with a grant that knows this of its policies' subqueries.
     pub(super) fn with_policy_inputs(&self, inputs: crate::access::PolicyInputs) -> Running {
         Running(self.0.clone(), self.grant().with_policy_inputs(inputs))
+    }
+
+    /// The statement whose names its plans were bound from. It is unset for DDL and for a commit.
+    pub(super) fn statement(&self) -> &std::sync::OnceLock<freshet_sql::Statement> {
+        &self.0.statement
     }
 
     /// An empty claim on the memory for statements.

@@ -133,6 +133,14 @@ impl Cluster {
         (self.add_gateway_on(runtime.handle(), |_| {}).await, runtime)
     }
 
+    /// A connection to the cluster such as a gateway has.
+    pub fn uplink(&self) -> freshet_uplink::Uplink {
+        let (uplink, running) =
+            freshet_uplink::connect("bare".into(), self.store(), Network::tcp(None, SECRET), Clock::System);
+        tokio::spawn(running);
+        uplink
+    }
+
     pub fn store(&self) -> Store {
         Store::over(self.backend.clone(), rand::random())
     }

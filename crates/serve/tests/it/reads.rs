@@ -1,7 +1,9 @@
-//! A query sees every answered statement, or waits, or fails.
+//! A query sees every answered statement, or waits, or fails. A cursor is believed only by its own cluster.
 
 use std::time::Duration;
 
+use freshet_protocol::ViewId;
+use freshet_protocol::results::Failure;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -58,4 +60,32 @@ async fn cut_off_gateway_serves_old_rows() {
         cluster.get(0, &resume)
     );
     assert_eq!(<[_; 4]>::from(replies).map(|(status, _)| status), [503; 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_on_new_cluster_keeps_old_rows() {
+    let ddl = "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS TABLE t";
+    let (old, new) = (Cluster::start(ddl).await, Cluster::start(ddl).await);
+    let held = old.sql("INSERT INTO t VALUES (1)").await;
+    while new.sql("INSERT INTO t VALUES (2)").await <= held {}
+    let of_a_younger_cluster = held + 3_600_000_000;
+    for after in [held, of_a_younger_cluster] {
+        let (_, news) = new.get(0, &format!("/v1/fetch?views=v&wait_ms=60000&after={after}")).await;
+        assert_eq!(news["messages"][0]["type"], "snapshot");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_keyed_table_whose_twins_disagree_is_stopped_until_it_is_resumed() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let uplink = cluster.uplink();
+    uplink.sync().await.unwrap();
+    // The table has one of the first numbers, and nothing has the others.
+    (0..3).for_each(|id| uplink.report_disagreement(Failure::stopped(ViewId(id), Failure::REPLICAS_DISAGREE, "")));
+    while !cluster.client(0).status().await.unwrap().problems.concat().contains("disagree") {
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(cluster.refusal("TABLE t").await, "table_stopped");
+    cluster.sql("ALTER TABLE t RESUME").await;
+    assert_eq!(cluster.select("TABLE t", 0).await, json!([[1]]));
 }

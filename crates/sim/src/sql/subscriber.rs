@@ -78,7 +78,7 @@ async fn visit(
         while !json.fill(&mut bytes).await.expect("the views are too small to be relayed") {}
         let message: Message = serde_json::from_slice(&bytes).expect("a message is JSON");
         tracing::info!(heading = ?message.heading(), "MESSAGE");
-        assert_eq!(delivery.disagreements(), [""; 0]);
+        assert_eq!(delivery.disagreements(), []);
         let epoch = uplink.cluster().numbering.epoch(PublicEpoch(message.epoch())).expect("no epoch is lost");
         showings.push(Showing::after(replica, &message, epoch));
     }

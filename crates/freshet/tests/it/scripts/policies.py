@@ -457,5 +457,25 @@ def streams():
     assert rows(ann, "SELECT id FROM w") == [[1], [2]]
 
 
+def renewals():
+    admin("CREATE TABLE t (id INT PRIMARY KEY, port INT); CREATE TABLE open_ports (port INT PRIMARY KEY); INSERT INTO open_ports VALUES (1), (2)")
+    for role in ["dispatcher", "auditor"]:
+        make_token(role, subscribe=["*"])
+    for number, condition in enumerate([OWN_PORT, f"{OWN_PORT} AND port IN (SELECT port FROM open_ports)"]):
+        view = f"v{number}"
+        admin(f"CREATE MATERIALIZED VIEW {view} AS TABLE t; CREATE POLICY own ON {view} USING ({condition}); CREATE POLICY every ON {view} TO auditor USING (true)")
+        for turn, (change, kind) in enumerate([({"jti": "other"}, "delta"), ({"port": 2}, "snapshot"), ({"role": "auditor"}, "snapshot")]):
+            for has_other_tab in [False, True]:
+                claims = {"sub": f"user {turn} {has_other_tab}", "port": 1}
+                old, new = sign(**claims), sign(**claims | change, exp=time.time() + 900)
+                if has_other_tab:
+                    next(subscribe(new, views=view))
+                admin("DELETE FROM t")
+                assert rows(old, f"TABLE {view}") == []
+                held = next(subscribe(old, views=view))["epoch"]
+                admin("INSERT INTO t VALUES (1, 1), (2, 2)")
+                assert next(subscribe(new, views=view, after=held))["type"] == kind, (condition, change, has_other_tab)
+
+
 publish(KEYS)
 globals()[check]()
