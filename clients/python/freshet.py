@@ -123,13 +123,13 @@ class Client:
             query |= {f"query.{name}": _as_query(text).text, f"params.{name}": _as_query(text).params}
         query.update((f"filter.{column}", value) for column, value in (filters or {}).items())
         first_wait, silence = FIRST_MESSAGE_SECONDS_MAX + every_ms / 1000, SILENCE_SECONDS_MAX + every_ms / 1000
-        last_token, renewals = None, 0
+        last_token, renewals, needs_snapshot = None, 0, after is None
         while True:
             token = self._token()
             if last_token not in (None, token):
-                after = None  # Another token may see other rows, which no delta would tell.
+                needs_snapshot = True  # Another token may see other rows, which no delta would tell.
             last_token, pause = token, RETRY_PAUSE_SECONDS
-            resume = {} if after is None else {"after": after}
+            resume = {} if after is None else {"after": after, "snapshot": json.dumps(needs_snapshot)}
             try:
                 for line in read(self._lines("subscribe", query | resume, token, first_wait, silence=silence)):
                     if not line.endswith(b"\n"):
@@ -139,8 +139,8 @@ class Client:
                         why = message.get("error", {}).get("message", message["reason"])
                         raise Error(message["reason"], f"The subscription has ended: {why}.")
                     # Progress before the first snapshot only says that the gateway is alive.
-                    if after is not None or message["type"] == "snapshot":
-                        after, renewals = _epoch_after(message, after or 0), 0
+                    if not needs_snapshot or message["type"] == "snapshot":
+                        after, renewals, needs_snapshot = _epoch_after(message, after or 0), 0, False
                         yield message
             except Unavailable as error:
                 pause = error.pause_seconds

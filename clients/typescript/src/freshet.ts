@@ -138,7 +138,8 @@ export class Client {
   /** Runs statements, and gives the last one's rows. */
   async sql(query: string | Query, minEpoch = 0): Promise<Row[]> {
     const { text, params } = encode(query);
-    const path = `sql?${new URLSearchParams({ min_epoch: `${minEpoch}`, params })}`;
+    // A browser may send the request twice, which the gateways notice by its id.
+    const path = `sql?${new URLSearchParams({ min_epoch: `${minEpoch}`, params, ...(isBrowser() && { request: randomId() }) })}`;
     for (let untried = this.#gateways.urls.length - 1; ; untried--) {
       try {
         const { columns, rows, late_rows } = await this.#gateways.json<Snapshot & { late_rows?: number }>(path, { body: text });
@@ -170,26 +171,26 @@ export class Client {
       query.set(`params.${name}`, params);
     }
     let [lastToken, renewals, silenceMs] = [null as string | null, 0, SILENCE_MS_MAX];
+    let needsSnapshot = after === undefined;
     while (!signal?.aborted) {
       const token = await this.#gateways.token();
       // Another token may see other rows, which no delta would tell.
-      if (token !== (lastToken ?? token)) after = undefined;
+      needsSnapshot ||= token !== (lastToken ?? token);
       lastToken = token;
-      if (after === undefined) query.delete("after");
-      else query.set("after", `${after}`);
+      const resume = after === undefined ? "" : `&after=${after}&snapshot=${needsSnapshot}`;
       let pauseMs = RETRY_PAUSE_MS;
       try {
         const attempt = { silenceMs: silenceMs + everyMs, signal, token };
-        for await (const line of this.#gateways.messages(`subscribe?${query}`, attempt)) {
+        for await (const line of this.#gateways.messages(`subscribe?${query}${resume}`, attempt)) {
           const message = parse<Message | End>(line);
           if (message.type === "end") {
             const why = message.error?.message ?? message.reason;
             throw new FreshetError(message.reason, `The subscription has ended: ${why}.`);
           }
           // Progress before the first snapshot only says that the gateway is alive.
-          if (after === undefined && message.type === "progress") continue;
+          if (needsSnapshot && message.type === "progress") continue;
           if (message.type !== "progress") silenceMs = SILENCE_MS_MAX;
-          [after, renewals] = [epochAfter(message, after ?? 0), 0];
+          [after, renewals, needsSnapshot] = [epochAfter(message, after ?? 0), 0, false];
           yield message;
         }
       } catch (error) {
@@ -318,7 +319,7 @@ export class Producer {
     if (this.#inDoubt !== null && this.#inDoubt !== path + body) {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
-    if (this.#inDoubt === null) this.#batchId = `${(crypto.getRandomValues(new BigUint64Array(1))[0] >> 2n) + 1n}`;
+    if (this.#inDoubt === null) this.#batchId = randomId();
     const ack = await this.#persist(path, path + body, body, "application/x-ndjson").catch(async (refused) => {
       // A batch without a format is a duplicate if its `seq` is used, and is otherwise refused.
       const stored = this.#inDoubt && (await this.#persist(path, path + body, "", "application/octet-stream").catch(() => null));
@@ -460,8 +461,7 @@ class Gateways {
    * not say why one failed to open, so HTTP is asked. If that is let in twice, a proxy is refusing WebSockets.
    */
   async *messages(path: string, attempt: Attempt): AsyncGenerator<string> {
-    const isBrowser = "document" in globalThis || "WorkerGlobalScope" in globalThis;
-    if (isBrowser && "WebSocket" in globalThis) {
+    if (isBrowser() && "WebSocket" in globalThis) {
       if (yield* this.#socket(path, attempt)) return;
       for await (const _ of this.text(path, attempt)) break;
       if (yield* this.#socket(path, attempt)) return;
@@ -647,6 +647,14 @@ function stringify(value: unknown, unfit?: Map<string, FreshetError>): string {
 /** An object's built-in class. `instanceof` would miss one from another realm, such as a frame or a test runner's sandbox. */
 function kindOf(value: unknown): string {
   return typeof value === "object" ? Object.prototype.toString.call(value).slice("[object ".length, -1) : "";
+}
+
+function isBrowser(): boolean {
+  return "document" in globalThis || "WorkerGlobalScope" in globalThis;
+}
+
+function randomId(): string {
+  return `${(crypto.getRandomValues(new BigUint64Array(1))[0] >> 2n) + 1n}`;
 }
 
 function randomName(): string {

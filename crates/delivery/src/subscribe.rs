@@ -21,6 +21,8 @@ pub struct Interest {
     pub views: Vec<String>,
     /// The epoch that it holds. Without one it starts with a snapshot.
     pub after: Option<PublicEpoch>,
+    /// Whether it starts with a snapshot all the same. Its names still mean what they meant at `after`.
+    pub wants_snapshot: bool,
     /// The least time between two messages.
     pub every: Duration,
     /// Columns and their values as text. Each applies to those of the views that have the column.
@@ -89,6 +91,7 @@ impl Delivery {
             let cluster = self.0.uplink.cluster();
             cluster.numbering.held_epoch(after, cluster.sealed_epoch().unwrap_or_default())
         });
+        let held = held.map(|held| held.and_then(|epoch| if interest.wants_snapshot { Err(epoch) } else { Ok(epoch) }));
         let after = held.map(|(Ok(epoch) | Err(epoch))| epoch);
         Ok(match self.0.resolve(interest.clone(), after, &version, false).await? {
             Resolved::Following(followed, origin) => {

@@ -197,6 +197,7 @@ impl Connection {
             planner: None,
             views: if queries.is_empty() { vec![view] } else { Vec::new() },
             after: subscribe.after.map(PublicEpoch),
+            wants_snapshot: false,
             every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
             filters: subscribe.filters.clone(),
             time_zone: self.session.settings.zone_name(),

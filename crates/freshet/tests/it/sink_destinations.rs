@@ -38,6 +38,16 @@ fn text_key_keeps_stale_row() {
 }
 
 #[test]
+fn sink_alters_values_that_fit() {
+    check("wider_types");
+}
+
+#[test]
+fn two_sinks_may_be_the_first_in_a_schema() {
+    check("created_at_once");
+}
+
+#[test]
 fn caseless_table_merges_sinks_keys() {
     check("caseless_keys");
 }

@@ -24,7 +24,11 @@ export async function request(path, options = {}) {
 
 export const json = async (path, options) => (await request(path, options)).json();
 
-export const runSql = async (body) => parseRows(await (await request("v1/sql", { method: "POST", body })).text());
+export async function runSql(body) {
+  // The browser may send the request twice, which the gateways notice by this id.
+  const id = crypto.getRandomValues(new BigUint64Array(1))[0] >> 1n;
+  return parseRows(await (await request(`v1/sql?request=${id}`, { method: "POST", body })).text());
+}
 
 /** As JSON.parse, but a number that it would alter stays raw JSON. Rounded, two keys could become one. */
 export function parseRows(text) {

@@ -10,6 +10,7 @@ mod head_limit;
 mod operations;
 mod origins;
 mod parameters;
+mod repeats;
 mod reply;
 mod rows;
 mod sql;

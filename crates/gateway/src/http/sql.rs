@@ -17,9 +17,9 @@ use freshet_sql::Parameter;
 use futures::stream;
 use serde_json::json;
 
-use super::Parameters;
 use super::body::Upload;
 use super::reply::in_pieces;
+use super::{Parameters, repeats};
 use crate::limits::hold_text;
 use crate::{Error, Gateway, Grant, Kind, Outcome, Result, Rows, Session};
 
@@ -46,7 +46,9 @@ pub(super) async fn run(
     let min_epoch = gateway.first_epoch_from(PublicEpoch(parameters.number("min_epoch")?.unwrap_or(0))).await?;
     let mut session = gateway.session(grant.qualify(&client.to_string()), min_epoch, grant.clone());
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
-    respond(&gateway, grant, &mut session, sql, &values).await.map_err(|error| session.fail(error))
+    respond(&gateway, grant, &mut session, sql, &values, parameters.number("request")?)
+        .await
+        .map_err(|error| session.fail(error))
 }
 
 async fn respond(
@@ -55,10 +57,11 @@ async fn respond(
     session: &mut Session,
     sql: String,
     values: &[Parameter],
+    request: Option<u64>,
 ) -> Result<Response> {
     let outcome = match session.point_query(&sql, values).await {
         Some(rows) => Outcome::Rows(rows.into()),
-        None => match session.parse(sql).await? {
+        None => match repeats::unless_repeated(gateway, request, session.parse(sql).await?).await? {
             none if none.is_empty() => {
                 return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
             }

@@ -143,6 +143,10 @@ fn interest(parameters: &Parameters) -> Result<Interest> {
     Ok(Interest {
         views,
         after: parameters.number("after")?.map(PublicEpoch),
+        wants_snapshot: match parameters.text("snapshot") {
+            Some(flag) => flag.parse().map_err(|_| invalid("`snapshot` is true or false"))?,
+            None => false,
+        },
         every: Duration::from_millis(parameters.number("every_ms")?.unwrap_or(0)).min(EVERY_MAX),
         filters: parameters.with_prefix("filter."),
         time_zone: time_zone(parameters)?,

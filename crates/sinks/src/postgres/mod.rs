@@ -105,6 +105,10 @@ impl<'a> Postgres<'a> {
         client.batch_execute(SESSION_SETTINGS).await?;
         client.batch_execute("BEGIN").await?;
 
+        // Of two sinks that create the schema or `freshet_sinks` at once, one would fail. So they take turns.
+        const LOCK_IF_MISSING: &str = "SELECT pg_advisory_xact_lock(hashtext('freshet_sinks')) \
+            WHERE NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = $1::text::name AND tablename = 'freshet_sinks')";
+        client.execute(LOCK_IF_MISSING, &[schema]).await?;
         // IF NOT EXISTS would need the right to create what is there already.
         let schema = escape_identifier(schema);
         let receipts = format!("{schema}.freshet_sinks");

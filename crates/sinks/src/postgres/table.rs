@@ -31,6 +31,8 @@ pub struct Table<'a> {
     key: Option<&'a [usize]>,
     /// The key's columns that the table holds as text, where equal values such as 1.5 and 1.50 are two keys.
     spelled_key: Vec<usize>,
+    /// The type as which each column is printed. The shortest text of a `real` would be another `double precision`.
+    printed_types: Vec<Type>,
     description: Description,
     /// As its receipt has them, or as the open transaction has made them.
     pub contents: Option<Contents>,
@@ -71,6 +73,7 @@ impl<'a> Table<'a> {
             columns: visible(&view.columns),
             key: view.key.as_deref().filter(|_| is_keyed),
             spelled_key: Vec::new(),
+            printed_types: visible(&view.columns).iter().map(|column| column.ty).collect(),
             description: Description::default(),
             contents: None,
             is_new: false,
@@ -117,6 +120,10 @@ impl<'a> Table<'a> {
             if found.starts_with("text") || found.starts_with("character varying") {
                 let is_spelled = |at: &&usize| self.columns[**at].name == name && self.columns[**at].ty != Type::Text;
                 self.spelled_key.extend(self.key.into_iter().flatten().filter(is_spelled));
+            }
+            if let Some(at) = self.columns.iter().position(|column| column.name == name && found == "double precision")
+            {
+                self.printed_types[at] = Type::Float8;
             }
             let complaint = match missing.extract_if(.., |column| column.name == name).next() {
                 Some(column) if !fits(column.ty, found) => {
@@ -247,7 +254,7 @@ impl<'a> Table<'a> {
     }
 
     fn stage(&mut self, chunk: &Chunk, row: usize, is_deleted: bool) {
-        for (column, ty) in chunk.columns.iter().zip(chunk.types) {
+        for (column, ty) in chunk.columns.iter().zip(&self.printed_types) {
             write_field(&value_at(column, row), *ty, &mut self.uncopied);
             self.uncopied.push(b'\t');
         }
@@ -360,9 +367,11 @@ fn fits(ty: Type, found: &str) -> bool {
             Type::Int8 => has_digits(19, 0),
             Type::Numeric { precision, scale } => has_digits(precision.saturating_sub(scale), scale),
             Type::Float4 => found == "double precision",
-            Type::Json | Type::Jsonb => ["json", "jsonb"].contains(&found),
+            Type::Jsonb => found == "json",
             Type::Time | Type::Timestamp | Type::TimestampTz => found.replace("(6)", "") == type_name(ty),
-            Type::Array(element) => found.strip_suffix("[]").is_some_and(|found| fits(element.ty(), found)),
+            Type::Array(element) => {
+                found.strip_suffix("[]").is_some_and(|found| found != "double precision" && fits(element.ty(), found))
+            }
             _ => false,
         }
 }

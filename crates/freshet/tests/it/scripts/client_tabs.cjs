@@ -45,6 +45,14 @@ launch().then(async (browser) => {
     await allShow("2 is old");
     await insert();
     await allShow("3 is live");
+
+    // `browser_runs_statement_twice`. The first query leaves a connection that the browser keeps.
+    const count = () => tabs[0].evaluate(async () => (await client.sql("TABLE t")).length);
+    await count();
+    proxy.cutsStatement = true;
+    await assert.rejects(insert());
+    await insert();
+    await allShow("5 is live");
   } finally {
     proxy.close();
     await browser.close();

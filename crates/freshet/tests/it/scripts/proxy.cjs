@@ -6,7 +6,8 @@ const { once } = require("node:events");
 
 /**
  * `set` takes "up", "down" (502 for all), "silent" (streams stand still) or "plain" (no WebSockets). `sourceLagMs`
- * replaces the progress of streams by that of a stalled source. `files` are served by their paths.
+ * replaces the progress of streams by that of a stalled source. `files` are served by their paths. `cutsStatement` has it
+ * close one connection in place of the reply to SQL.
  */
 exports.startProxy = async (gatewayPort, port = 0) => {
   const [sockets, proxy] = [new Set(), { mode: "up", refusals: 0, sourceLagMs: null, files: {} }];
@@ -24,6 +25,7 @@ exports.startProxy = async (gatewayPort, port = 0) => {
     if (path in proxy.files) return response.writeHead(200, { "content-type": proxy.files[path].type }).end(proxy.files[path].body);
     if (proxy.mode === "down") return proxy.refusals++, response.writeHead(502).end("Bad Gateway");
     const forwarded = http.request({ ...target, method, path, headers, agent: false }, (reply) => {
+      if (proxy.cutsStatement && path.startsWith("/v1/sql")) return (proxy.cutsStatement = false), response.destroy();
       response.writeHead(reply.statusCode, reply.headers);
       if (!path.startsWith("/v1/subscribe")) return reply.pipe(response);
       reply.on("data", (piece) => relay(piece, response, (text) => `${text}\n`)).on("close", () => response.end());

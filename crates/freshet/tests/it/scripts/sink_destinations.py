@@ -136,6 +136,32 @@ def spelled_keys():
             equal([server.sql(f"SELECT k FROM v{at}").splitlines()], cluster.run(f"SELECT k::text FROM v{at}"))
 
 
+def wider_types():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        cluster.run("CREATE TABLE typed (r REAL, rs REAL[], doc JSON); CREATE MATERIALIZED VIEW w AS TABLE typed")
+        create = f"CREATE SINK s FROM w WITH ({postgres_options(server)}, emit = 'inserts')"
+        for columns in ("rs REAL[], doc JSONB", "rs FLOAT8[], doc JSON"):
+            server.sql(f"CREATE TABLE w (r REAL, {columns})")
+            refused(cluster, create, "42804")
+            server.sql("DROP TABLE w")
+        server.sql("CREATE TABLE w (r FLOAT8, rs REAL[], doc JSON)")
+        send(cluster, create, "INSERT INTO typed (r) VALUES (0.1)")
+        equal(server.sql("SELECT r = 0.1::real FROM w"), "t")
+
+
+def created_at_once():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        server.sql("""CREATE FUNCTION slowly() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.3); END';
+            CREATE EVENT TRIGGER slowly ON ddl_command_end EXECUTE FUNCTION slowly()""")
+        cluster.run("CREATE MATERIALIZED VIEW w AS TABLE t")
+        cluster.run(f"CREATE SINK v FROM v WITH ({postgres_options(server, 'new')})")
+        has_begun = "SELECT to_regclass('new.v') IS NOT NULL OR EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')"
+        assert until(lambda: server.sql(has_begun) == "t", 90)
+        cluster.run(f"CREATE SINK w FROM w WITH ({postgres_options(server, 'new')})")
+        send(cluster, "INSERT INTO t VALUES (1, 1)")
+        equal(server.sql("TABLE new.v; TABLE new.w").split(), ["1|1"] * 2)
+
+
 def caseless_keys():
     with Postgres() as server, cluster_with(workers=1) as cluster:
         server.sql("CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)")

@@ -53,6 +53,7 @@ await shows("[1] connected 61000");
 proxy.sourceLagMs = null;
 
 // The next token sees other rows, and none of the last one's may stay.
+await admin.sql("ALTER MATERIALIZED VIEW v RENAME TO w"); // `renewed_token_ends_subscription_to_renamed_view`
 token = bob;
 await tokens("DELETE", "/ann");
 await shows("[2] connected");

@@ -51,6 +51,7 @@ try:
     watch_shows(b"ms behind")
 
     # The next token sees other rows, and none of the last one's may stay.
+    admin.sql("ALTER MATERIALIZED VIEW v RENAME TO w")  # renewed_token_ends_subscription_to_renamed_view
     token = bob
     tokens("DELETE", "/ann")
     live = until(True, [2])
