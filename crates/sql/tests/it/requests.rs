@@ -260,3 +260,19 @@ fn only_a_request_that_meets_a_pending_one_waits_for_it() {
         assert_eq!(scene.run(sql).unwrap_err(), "another request is replacing views", "{sql}");
     }
 }
+
+#[test]
+fn a_restored_cluster_halts_the_sinks_of_an_older_request_and_no_others() {
+    let sink = |name| format!("CREATE SINK {name} FROM v WITH (parquet_path = '/{name}')");
+    let mut scene = Scene::new("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+    scene
+        .run(&format!("CREATE TABLE u (n INT); CREATE MATERIALIZED VIEW w AS SELECT n FROM u; {}", sink("old")))
+        .unwrap();
+    scene.run(&format!("CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT -n AS n FROM u; {}", sink("staged"))).unwrap();
+    scene.catalog.version = scene.catalog.version.next();
+    assert!(scene.catalog.adopt_sinks(7));
+    scene.run("ALTER SINK old RESUME FROM NOW").unwrap();
+    scene.catalog.version = scene.catalog.version.next();
+    swap(&mut scene.catalog).unwrap();
+    assert_eq!(["old", "staged"].map(|name| scene.catalog.sinks.by_name[name].run.is_ok()), [true, false]);
+}
