@@ -35,4 +35,4 @@ The same goes for epochs that another pool shows while the sink's pool has stopp
 
 ## Tests
 In `sink_gaps`, the tests of the two cases, `resume_in_fork_drops_shown_alerts`, `new_leader_drops_shown_alerts`, `fault_drops_shown_alerts` and `stopped_table_drops_shown_alerts` compare a webhook with a subscriber and with queries, epoch by epoch.
-The simulator's `--sinks` and `--forks --changes` now query a view just before they stop it, and require that epoch. The promise check has the scenario `shown_alerts`.
+The simulator's `--sinks` and `--forks --changes` now query a view just before they stop it, and require that epoch. The seed 3450020 of `--sinks` made a stopped view hang again in its replay, which is the one exception there. The promise check has the scenario `shown_alerts`.

@@ -18,8 +18,9 @@ pub struct Tally {
     pub inserts: u128,
     /// The new rows that have a NULL, came with the first epoch, and went with the last. If those are the epochs in which an error
     /// began and ended, that is the trace of the rows that failed, since an expression that fails gives NULL.
+    /// So are the rows that went with the first epoch, and are back unchanged with the last.
     pub failed_rows: u128,
-    /// Those of them whose keys came and went with them.
+    /// Those of the former whose keys came and went with them.
     pub failed_inserts: u128,
 }
 
@@ -37,6 +38,7 @@ impl BacklogReader<'_> {
         let (layout, columns, write_key) = (layout_of(self.view), self.view.columns.len(), key_writer(self.view));
         let has_null = |row: &[u8]| (0..columns).any(|column| layout.field(row, column) == NULL);
         let (mut suspects, mut suspect_bytes) = (BTreeMap::<Vec<u8>, (u128, u128)>::new(), 0);
+        let mut hidden = BTreeMap::<Vec<u8>, u128>::new();
         while let Some(piece) = self.next().await? {
             let mut by_key = BTreeMap::<Vec<u8>, Change>::new();
             for (row, count) in piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
@@ -51,6 +53,12 @@ impl BacklogReader<'_> {
                 tally.events += went.max(came);
                 tally.new_rows += came;
                 tally.inserts += inserts;
+                if piece.span.upto == first && went > 0 && suspect_bytes < FAILED_BYTES_MAX {
+                    hidden.insert(old.to_vec(), went);
+                    suspect_bytes += old.len() + size_of::<(Vec<u8>, u128)>();
+                } else if let Some(copies) = hidden.get(new).filter(|_| piece.span.upto == last) {
+                    tally.failed_rows += came.min(*copies);
+                }
                 if piece.span.upto == first && came > 0 && has_null(new) && suspect_bytes < FAILED_BYTES_MAX {
                     suspects.insert(new.to_vec(), (came, inserts));
                     suspect_bytes += new.len() + size_of::<(Vec<u8>, u128, u128)>();

@@ -24,6 +24,7 @@ checks! {
     pool_outage_discards_saved_backlog,
     dead_pool_suspends_max_backlog,
     error_drops_other_keys_alerts,
+    mended_row_holds_sink,
     other_views_trouble_loses_inserts,
     sink_without_snapshot_skips_its_request,
     sink_misses_first_epoch_of_new_view,

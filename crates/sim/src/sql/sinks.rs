@@ -3,7 +3,7 @@
 //! every single epoch, and no epoch that a query has shown may be netted.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_delivery::sink_backlog::Backlogs;
@@ -70,14 +70,20 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
         client.define(&format!("CREATE TABLE calls (port BIGINT, fee BIGINT); {}", views.join(";"))).await;
     }
     let (sinks, last, are_read) = (client.catalog.sinks.by_name.clone(), Cell::new(None), Cell::new(false));
-    let mut shown = Vec::new();
+    let (mut shown, mut doomed) = (Vec::new(), BTreeSet::new());
     let change = async {
         while world.is_stormy() {
             client.write().await;
             let view = client.dice.pick(&views);
             match (client.dice.within(0..30), client.catalog.find(view.name)) {
                 (0, Some(Relation::View(id))) if has_stops => {
-                    if !is_in_error(view, &client.tables) {
+                    if !doomed.insert(id) {
+                        // It may now hang in the replay after its stop, so that its unsaved epochs can't be computed again.
+                        let saved = world.status().unwrap_or_default().checkpoint_epoch;
+                        let readers = client.catalog.with_readers(&[id]);
+                        let is_reader = |name| readers.iter().any(|id| client.catalog.views[id].name == name);
+                        shown.retain(|&(name, epoch)| epoch <= saved || !is_reader(name));
+                    } else if !is_in_error(view, &client.tables) {
                         shown.extend(client.show(view).await.map(|epoch| (view.name, epoch)));
                     }
                     world.recorder.history().doomed = Some((Default::default(), id))

@@ -196,6 +196,14 @@ def error_drops_other_keys_alerts():
         scene.judge()
 
 
+def mended_row_holds_sink():
+    for query in ("SELECT id, 12 / n AS n FROM t", FAILING):
+        with scene_of(query, workers=1) as (scene, cluster):
+            send(cluster, "INSERT INTO t VALUES (1, 1)", "UPDATE t SET n = 0", "UPDATE t SET n = 1")
+            scene.judge()
+            comes_to(cluster, "s", "running", "was in error at the epochs")
+
+
 def other_views_trouble_loses_inserts():
     with Postgres() as server, cluster_with() as cluster:
         send(cluster, f"""CREATE TABLE u (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW sound AS SELECT id FROM u;
