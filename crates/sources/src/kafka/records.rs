@@ -154,7 +154,7 @@ fn first_chunk<'a>(
                 key: key.to_vec(),
                 spelling: line.spelling,
                 operation: *operation,
-                present: present(columns, row),
+                present: present(table, columns, row),
             });
         }
     }

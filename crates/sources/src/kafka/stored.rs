@@ -50,9 +50,12 @@ impl KeyWrite {
     }
 }
 
-/// A bit for each of a row's first 64 columns that is not NULL.
-pub(super) fn present(columns: &[ArrayRef], row: usize) -> u64 {
-    (0..u64::BITS).zip(columns).map(|(at, column)| u64::from(column.is_valid(row)) << at).sum()
+/// A bit for each of a row's first 64 columns that has the source's value. A NULL in an added column may only mean that the
+/// row is older than the column.
+pub(super) fn present(table: &Table, columns: &[ArrayRef], row: usize) -> u64 {
+    let first_width = table.columns.len() - table.alterations.added.len();
+    let bit = |(at, column): (usize, &ArrayRef)| u64::from(at < first_width || column.is_valid(row)) << at;
+    columns.iter().enumerate().take(u64::BITS as usize).map(bit).sum()
 }
 
 /// The spellings and the [`present`] values of rows, by their encoded keys.
@@ -61,8 +64,7 @@ pub(super) type Stored = HashMap<Vec<u8>, (Spelling, u64)>;
 /// Why records must be refused, by their partitions and offsets.
 pub(super) type Conflicts = BTreeMap<(i32, u64), &'static str>;
 
-/// The records that would replace or delete a row of another spelling, or keep a value that the table lacks. Only a large
-/// value is ever unavailable, so a NULL is not it.
+/// The records that would replace or delete a row of another spelling, or keep a value that the table lacks.
 pub(super) fn conflicts(table: &Table, mut writes: Vec<KeyWrite>, mut rows: Stored) -> Conflicts {
     let named: u64 = table.live_columns().filter_map(|(at, _)| 1u64.checked_shl(at as u32)).sum();
     writes.sort_unstable_by_key(|write| write.record);
@@ -214,7 +216,10 @@ impl RowReader<'_> {
         for (row, key) in keys.iter().enumerate() {
             if let Some(stored) = rows.get_mut(key) {
                 let spelling = spellings.as_ref().filter(|all| all.is_valid(row));
-                *stored = (spelling.map(|all| all.as_primitive::<Int64Type>().value(row)), present(&columns, row));
+                *stored = (
+                    spelling.map(|all| all.as_primitive::<Int64Type>().value(row)),
+                    present(self.table, &columns, row),
+                );
             }
         }
     }

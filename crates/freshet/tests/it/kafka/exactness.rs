@@ -134,8 +134,9 @@ async fn unavailable_value_becomes_null() {
     let (_directory, cluster) = cluster(|layout| layout).await;
     let create = format!("CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT) WITH ({})", source(broker.address()));
     cluster.client().sql(&create).await.unwrap();
-    send(&[json!({"id": 1, "body": "long", "more": "longer"}), json!({"id": 2, "body": "long"})]).await;
-    until_rows(&cluster, "SELECT count(*) FROM t", json!([[2]])).await;
+    send(&[json!({"id": 1, "body": "long", "more": "longer"}), json!({"id": 2, "body": "long"}), json!({"id": 4})])
+        .await;
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[3]])).await;
     cluster.client().sql("ALTER TABLE t ADD more TEXT").await.unwrap();
     send(&[
         json!({"id": 1, "n": 1, "body": UNAVAILABLE}),
@@ -143,10 +144,11 @@ async fn unavailable_value_becomes_null() {
         json!({"id": 2, "__deleted": "true"}),
         json!({"id": 2, "n": 3, "body": UNAVAILABLE}),
         json!({"id": 3, "n": 4, "body": UNAVAILABLE}),
+        json!({"id": 4, "n": 5, "body": UNAVAILABLE}),
     ])
     .await;
     until_rows(&cluster, r#"SELECT "offset" FROM t_errors ORDER BY 1"#, json!([[3], [5], [6]])).await;
-    until_rows(&cluster, "SELECT id, n, body FROM t", json!([[1, 1, "long"]])).await;
+    until_rows(&cluster, "SELECT id, n, body FROM t ORDER BY 1", json!([[1, 1, "long"], [4, 5, null]])).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
