@@ -147,7 +147,7 @@ async fn unavailable_value_becomes_null() {
         json!({"id": 4, "n": 5, "body": UNAVAILABLE}),
     ])
     .await;
-    until_rows(&cluster, r#"SELECT "offset" FROM t_errors ORDER BY 1"#, json!([[3], [5], [6]])).await;
+    until_rows(&cluster, r#"SELECT "offset" FROM t_errors ORDER BY 1"#, json!([[4], [6], [7]])).await;
     until_rows(&cluster, "SELECT id, n, body FROM t ORDER BY 1", json!([[1, 1, "long"], [4, 5, null]])).await;
 }
 
