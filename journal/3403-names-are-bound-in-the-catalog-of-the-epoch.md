@@ -15,6 +15,7 @@ We read two causes of the 503 from the code. The call that learns the newest cat
 `Reading::check_binding` has the statement bound again if something that it reads or names has been renamed or redefined, or has got a namesake in another schema. The first 503 now says that no coordinator answers, and the second that the statement was applied.
 
 Our first version went only by what the plan reads. The test then failed, since the optimizer had left a plain view's table out.
+A review then found that a transaction with DDL, which can't be bound again, got 40001 for a mere namesake. For such a transaction, and for a commit, only what the plan reads now counts.
 
 ## Cost
 Such a query is planned twice.

@@ -161,9 +161,10 @@ impl Reading<'_> {
             return Ok(());
         }
         let newest = self.gateway.delivery.catalogs().newest().await?;
-        let changed = changed_relations(self.bound, &newest, running.grant().reader().is_some());
+        let changed = changed_relations(self.bound, &newest, running);
         let read = self.sources.iter().map(|source| Relation::from(*source));
-        let named = running.statement().get().into_iter().flat_map(|it| named_relations(&self.bound.catalog, it));
+        let named =
+            running.statement_to_bind_again().into_iter().flat_map(|it| named_relations(&self.bound.catalog, it));
         if changed.is_empty() || !read.chain(named).any(|relation| changed.contains(&relation)) {
             return Ok(());
         }
@@ -191,7 +192,9 @@ fn named_relations(catalog: &Catalog, statement: &Statement) -> BTreeSet<Relatio
 }
 
 /// Those of the `bound` version whose names have not meant the same in all versions up to the `newest`.
-fn changed_relations(bound: &Version, newest: &Version, obeys_policies: bool) -> BTreeSet<Relation> {
+fn changed_relations(bound: &Version, newest: &Version, running: &Running) -> BTreeSet<Relation> {
+    let (obeys_policies, searches_again) =
+        (running.grant().reader().is_some(), running.statement_to_bind_again().is_some());
     let (then, now) = (&bound.catalog, &newest.catalog);
     // Versions are compared, since a name or a policy may have been changed and changed back.
     let history = |catalog: &Catalog, relation: Relation| {
@@ -211,7 +214,7 @@ fn changed_relations(bound: &Version, newest: &Version, obeys_policies: bool) ->
     let has_changed = |&(relation, name): &(Relation, &str)| {
         history(then, relation) != history(now, relation) && !has_only_grown(relation)
             || bound.find(name) != newest.find(name)
-            || new_names.contains(then.split_name(name).1)
+            || searches_again && new_names.contains(then.split_name(name).1)
     };
     relations(then).filter(has_changed).map(|(relation, _)| relation).collect()
 }

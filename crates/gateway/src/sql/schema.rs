@@ -118,6 +118,7 @@ impl Ddl {
     }
 
     pub async fn schema(&mut self, running: &Running) -> Result<Schema> {
+        running.stay_with_catalog();
         if self.catalog.is_none() {
             let (base, runs) = (self.base.clone(), self.runs.clone());
             let again = move || {

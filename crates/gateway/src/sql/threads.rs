@@ -87,6 +87,7 @@ struct Shared {
     spent_micros: AtomicU64,
     _slot: QuerySlot,
     statement: std::sync::OnceLock<freshet_sql::Statement>,
+    stays_with_catalog: std::sync::OnceLock<()>,
 }
 
 impl Gateway {
@@ -102,7 +103,13 @@ impl Gateway {
 
     fn running(&self, grant: &Grant, _slot: QuerySlot) -> Running {
         Running(
-            Arc::new(Shared { gateway: self.clone(), spent_micros: 0.into(), _slot, statement: Default::default() }),
+            Arc::new(Shared {
+                gateway: self.clone(),
+                spent_micros: 0.into(),
+                _slot,
+                statement: Default::default(),
+                stays_with_catalog: Default::default(),
+            }),
             grant.clone(),
         )
     }
@@ -125,6 +132,15 @@ impl Running {
     /// The statement whose names its plans were bound from. It is unset for DDL and for a commit.
     pub(super) fn statement(&self) -> &std::sync::OnceLock<freshet_sql::Statement> {
         &self.0.statement
+    }
+
+    /// Notes that the statement can't be bound again in a newer catalog.
+    pub(super) fn stay_with_catalog(&self) {
+        self.0.stays_with_catalog.get_or_init(|| ());
+    }
+
+    pub(super) fn statement_to_bind_again(&self) -> Option<&freshet_sql::Statement> {
+        self.0.statement.get().filter(|_| self.0.stays_with_catalog.get().is_none())
     }
 
     /// An empty claim on the memory for statements.

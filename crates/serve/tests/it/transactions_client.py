@@ -163,6 +163,8 @@ def ddl():
             continue
         # Others' DDL takes the ids that the transaction had in mind, and a large batch looks like a conflict.
         other.execute(f"CREATE TABLE beside_{end} (n INT)")
+        other.execute(f"CREATE SCHEMA apart_{end}; CREATE TABLE apart_{end}.t (n INT)")
+        assert db.execute("SELECT count(*) FROM t").fetchall() == [(2,)], "a namesake is no conflict"
         other.execute("INSERT INTO t SELECT n, 0 FROM generate_series(3, 300) n")
         other.execute("DELETE FROM t WHERE id > 2")
         db.execute(end)
