@@ -25,6 +25,10 @@ mod tests;
 
 const FOREIGN: &str = "its key does not name its column, and rows have shown that the topic's keys are not the table's; give \
     the table the topic's key";
+const MISNAMED: &str =
+    "rows have shown that the field in the topic's keys is not the table's key, although it has its name";
+/// The bit of [`KeyEvidence::ruled_out`] which says that a key has named the table's column, with another value than its row.
+const NAMES: u8 = 1 << 7;
 const WIDER: &str = "it is a tombstone whose key has more fields than the table's, so it may be for another row; give the \
     table the topic's whole key";
 const UNTESTED: &str = "it is a tombstone whose key does not name its column, and the topic has had no row to show that its \
@@ -33,7 +37,7 @@ const UNTESTED: &str = "it is a tombstone whose key does not name its column, an
 /// What a topic's rows have shown of its keys. It only ever grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct KeyEvidence {
-    /// A bit for each [`KeyFormat`].
+    /// A bit for each [`KeyFormat`], and [`NAMES`].
     ruled_out: u8,
     has_rows: bool,
 }
@@ -162,23 +166,32 @@ impl<'a> Translator<'a> {
             return;
         };
         let mut evidence = KeyEvidence { has_rows: true, ..self.evidence };
+        let mut is_misnamed = false;
         for format in self.evidence.left(self.source) {
-            let key = self.key_in(format, bytes).map(|key| key.json).unwrap_or_default();
+            let (is_named, key) = self.key_in(format, bytes).map(|key| (!key.is_bare(), key.json)).unwrap_or_default();
             let fields = object(&key).unwrap_or_default();
             if self.keys.by_column(&fields).unwrap_or_default().values().any(|(_, json)| Some(*json) == own) {
                 continue;
             }
             // A record that is no row tells nothing.
             let Some(of_row) = self.decoded_key(row, operation) else { return };
-            if self.decoded_key(&key, Operation::Delete) != Some(of_row) {
+            let of_key = self.decoded_key(&key, Operation::Delete);
+            if of_key != Some(of_row) {
                 evidence.rule_out(format);
+                is_misnamed |= is_named && of_key.is_some();
             }
+        }
+        if is_misnamed && evidence.are_foreign(self.source) {
+            evidence.ruled_out |= NAMES;
         }
         self.evidence = evidence;
     }
 
     /// What a key means in every format that it may have.
     fn certain_key(&mut self, bytes: &[u8]) -> Result<Key, String> {
+        if self.evidence.ruled_out & NAMES != 0 {
+            return Err(MISNAMED.to_owned());
+        }
         let formats = self.fitting_formats(bytes);
         let Some((&first, others)) = formats.split_first() else {
             return Err(match text(bytes) {

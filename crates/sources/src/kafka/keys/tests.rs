@@ -49,6 +49,7 @@ fn tombstone_has_another_key_than_the_table() {
         ("int", "7", "1", r#"{"id": 1}"#, "- 1"),
         ("int", r#"{"id": 1, "shop": 7}"#, "1", r#"{"id": 1, "shop": 8}"#, "! more fields"),
         ("int", "", "1", r#"{"schema": null, "payload": {"id": 1, "shop": 8}}"#, "! more fields"),
+        ("int", r#"{"id": 7}"#, "1", r#"{"id": 1}"#, "! has its name"),
         ("int", "", "1", "1", "- 1"),
         ("int", "1", r#""1""#, "2", "- 2"),
         ("int", "shop", "1", "1", "! not the table's"),
