@@ -11,7 +11,7 @@ use sqlparser::ast::SqlOption;
 use super::Definer;
 use super::copies::over_originals;
 use super::pools::constant;
-use crate::syntax::identifier;
+use crate::syntax::{RelationKind, identifier};
 use crate::{Condition, Error, Result};
 
 /// Whether a view's options have `history = 'discard'`, and its other options.
@@ -107,10 +107,12 @@ impl Definer<'_> {
         let present = named.clone().map(|(id, it)| (&it.name, *id));
         let by_query = present.clone().filter_map(|(name, old)| Some((name, old, *self.names.get(name)?)));
         // Subscribers follow a former name until another materialized view takes it, as the second of two renames does.
-        let followed = present.chain(before.former_names.iter().map(|(name, it)| (name, it.view)));
+        let followed = present.filter(|(name, _)| !before.former_names.contains_key(*name));
+        let followed = followed.chain(before.former_names.iter().map(|(name, it)| (name, it.view)));
         let by_subscription = followed.filter_map(|(name, old)| {
             let renamed = after.former_names.get(name).map(|it| Relation::View(it.view));
-            Some((name, old, renamed.or(self.names.get(name).copied())?))
+            let bearer = self.names.get(name).filter(|it| self.describe(**it).1 == RelationKind::MaterializedView);
+            Some((name, old, renamed.or(bearer.copied())?))
         });
         let by_name = by_query.chain(by_subscription).filter(|(name, ..)| !self.dropped_names.contains(*name));
         // A view may also have been replaced under another name than the one that it had.

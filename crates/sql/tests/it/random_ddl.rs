@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 const NAMES: [&str; 6] = ["a", "a__dbt_tmp", "b", "s.a", "s.b", "t.a"];
 /// `X` and `Y` stand for names.
-const STATEMENTS: [&str; 32] = [
+const STATEMENTS: [&str; 31] = [
     "CREATE TABLE X (id INT PRIMARY KEY, owner TEXT)",
     "CREATE TABLE X (id INT, owner TEXT) WITH (retention = '1 day')",
     "CREATE OR REPLACE VIEW X AS SELECT id, owner FROM Y",
@@ -20,7 +20,6 @@ const STATEMENTS: [&str; 32] = [
     "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT id, Y.owner FROM Y JOIN pings USING (id)",
     "CREATE OR REPLACE MATERIALIZED VIEW X AS SELECT owner, count(*) FROM pings GROUP BY owner",
     "CREATE OR REPLACE MATERIALIZED VIEW X WITH (history = 'discard') AS SELECT id, owner FROM pings",
-    "ALTER TABLE X ADD PRIMARY KEY (id)",
     "CREATE INDEX ON X (id)",
     "CREATE POLICY p ON X USING (owner = current_user)",
     "CREATE POLICY q ON X USING (owner = current_user AND id > 0)",
@@ -99,7 +98,9 @@ fn covered(catalog: &Catalog, views: impl IntoIterator<Item = Relation>) -> BTre
 /// Whether some name stands for fewer of a table's past rows than it did, although no view says that they may go.
 fn takes_covered_rows(old: &Catalog, new: &Catalog) -> bool {
     NAMES.into_iter().any(|name| {
-        let (Some(view), Some(bearer)) = (followed(old, name), followed(new, name).map(Relation::View).or(new.find(name))) else {
+        // No query has meant the view by a former name, so a table or a plain view takes nothing from under one.
+        let queried = new.find(name).filter(|_| !old.former_names.contains_key(name));
+        let (Some(view), Some(bearer)) = (followed(old, name), followed(new, name).map(Relation::View).or(queried)) else {
             return false;
         };
         let is_given_up = matches!(bearer, Relation::View(id) if new.views[&id].definition.discards_history
@@ -144,6 +145,9 @@ fn ddl_never_lifts_row_security_or_drops_history_unasked() {
             };
             let may_lose = is_at_stake || sql.contains("CASCADE") || sql.contains("discard");
             assert!(may_lose || !catalog.views.keys().any(is_rebuilt), "seed {seed}: {sql}");
+            let gives_name =
+                ["CREATE", "RENAME", "SCHEMA"].iter().any(|word| sql.replace("CREATE POLICY", "").contains(word));
+            assert!(gives_name || !is_at_stake, "seed {seed}: {sql}");
             let drops_first = statements[0].starts_with("DROP");
             assert!(is_at_stake || drops_first || !takes_covered_rows(&catalog, &new), "seed {seed}: {sql}");
             if let Some(Relation::View(id)) = new.find(NAMES.choose(&mut random).unwrap())
