@@ -23,7 +23,12 @@ impl<'a> GraphFrontiers<'a> {
         derive(graph, known, stream, |node, output, inputs| {
             let filtered = |filter: &[Expr]| if filter.is_empty() { inputs[0].clone() } else { inputs[0].filtered() };
             match &node.task {
-                Task::Op(op) => Frontiers::of_op(catalog, op, inputs, left_width(graph, node)),
+                Task::Op(op) => {
+                    // A join leaves out its right side's columns if nobody reads them.
+                    let mut frontiers = Frontiers::of_op(catalog, op, inputs, left_width(graph, node));
+                    frontiers.columns.retain(|at, _| *at < node.outputs[output].len());
+                    frontiers
+                }
                 Task::Select(members) => filtered(&members[output].filter).projected(&members[output].columns),
                 // A record is opaque. It is given the columns of the row that it will add to.
                 Task::Partials(members) => filtered(&members[output].filter).aggregated(&members[output].aggregate),

@@ -8,6 +8,7 @@ const TIMES_MAX: usize = 8;
 const DEPTH_MAX: usize = 24;
 
 /// The one column that a time depends on, if it never falls as that rises, changes of a time zone's clocks apart.
+/// So a bound on it comes from [`freshet_scalar::least_from`], and not from its value.
 pub fn rises_with(expr: &Expr) -> Option<usize> {
     if !is_time(expr.ty) {
         return None;
@@ -58,9 +59,8 @@ fn is_duration(shift: &Expr) -> bool {
 
 /// The frontier of an expression that [rises with](rises_with) a column, given that column's.
 pub(crate) fn through(frontier: &Frontier, expr: &Expr) -> Option<Frontier> {
-    let least = freshet_scalar::despite_clock_changes(expr);
     let apply = |(clock, time): &(_, Expr)| {
-        Some((*clock, least.substitute(&|_, _| time.clone()))).filter(|(_, time)| depth(time) <= DEPTH_MAX)
+        Some((*clock, expr.substitute(&|_, _| time.clone()))).filter(|(_, time)| depth(time) <= DEPTH_MAX)
     };
     frontier.0.iter().map(apply).collect::<Option<_>>().map(Frontier)
 }
@@ -85,6 +85,11 @@ pub(crate) fn solve(expr: &Expr, frontier: Frontier) -> Option<(usize, Frontier)
         }
         (Function::Add, [time, shift] | [shift, time]) if is_duration(shift) => undo(Function::Subtract, time, shift),
         (Function::Subtract, [time, shift]) if is_duration(shift) => undo(Function::Add, time, shift),
+        (Function::Named(name), [field, time, zone]) if name == "date_trunc" => {
+            let args = vec![field.clone(), Expr::column(0, expr.ty), zone.clone()];
+            let inverse = Expr::call(Function::Named("least truncated to".to_owned()), args, expr.ty);
+            solve(time, through(&frontier, &inverse).filter(|_| is_fixed(field) && is_fixed(zone))?)
+        }
         (Function::Named(name), [_, time, ..])
             if (name == "date_trunc" || name == "date_bin") && time.ty == expr.ty =>
         {

@@ -6,13 +6,15 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use freshet_bounds::{Frontiers, GraphFrontiers, value_at};
+use freshet_bounds::{Frontiers, GraphFrontiers};
 use freshet_operators::{Forget, Horizon, Wake, Watermarks};
-use freshet_plan::{Catalog, Clock, Frontier, Graph, Op, Task};
+use freshet_plan::{Catalog, Clock, Frontier, Graph, Op, Stream, Task};
 use freshet_protocol::{Epoch, Vnode};
+use freshet_scalar::least_from;
 use freshet_state::{State, Tables};
 
 use crate::circuit::{Role, Vertex};
+use crate::overdue::Overdue;
 use crate::run::{Flight, Run};
 
 /// A sweep reads so many bytes of state for each byte that its operator receives. So what waits to be forgotten is about a
@@ -32,6 +34,8 @@ pub struct CircuitFrontiers {
     numbers: HashMap<Frontier, usize>,
     /// The numbers of each vertex's frontiers, laid out as its [`Watermarks`] are.
     by_vertex: HashMap<usize, Vec<BTreeMap<usize, usize>>>,
+    /// The numbers of the frontiers that a vertex's output is checked against, by column.
+    promised: HashMap<usize, BTreeMap<usize, usize>>,
     /// By stage and vertex.
     sweeps: RefCell<BTreeMap<(usize, usize), Sweep>>,
 }
@@ -61,6 +65,15 @@ impl CircuitFrontiers {
                 _ => of_inputs(),
             };
             this.add((vertex.stage, number), wanted, forgets);
+            // These have each group or partition in one place, so one call of theirs emits a net change.
+            let columns = match &node.task {
+                Task::Totals(totals) => totals.group.len(),
+                Task::Op(Op::TopN(_) | Op::Window(_)) => usize::MAX,
+                _ => continue,
+            };
+            let output = frontiers.of(Stream { node: vertex.node, output: 0 }).columns.range(..columns);
+            let promised = BTreeMap::from_iter(output.map(|(at, frontier)| (*at, this.number(frontier.clone()))));
+            this.promised.extend((!promised.is_empty()).then_some((number, promised)));
         }
         this
     }
@@ -69,16 +82,23 @@ impl CircuitFrontiers {
         if inputs.iter().flat_map(|input| input.columns.values()).all(|frontier| frontier.0.is_empty()) {
             return;
         }
-        let mut number = |(column, frontier): (usize, Frontier)| {
-            let number = self.numbers.entry(frontier).or_insert_with_key(|frontier| {
-                self.distinct.push((frontier.clone(), Cell::default()));
-                self.distinct.len() - 1
-            });
-            (column, *number)
-        };
+        let mut number = |(column, frontier): (usize, Frontier)| (column, self.number(frontier));
         let numbers = inputs.into_iter().map(|input| input.columns.into_iter().map(&mut number).collect()).collect();
         self.by_vertex.insert(vertex, numbers);
         self.sweeps.get_mut().extend(forgets.then(|| ((stage, vertex), Sweep::default())));
+    }
+
+    fn number(&mut self, frontier: Frontier) -> usize {
+        *self.numbers.entry(frontier).or_insert_with_key(|frontier| {
+            self.distinct.push((frontier.clone(), Cell::default()));
+            self.distinct.len() - 1
+        })
+    }
+
+    /// The check of what a vertex emits in this epoch, if it has one.
+    pub fn overdue(&self, vertex: usize, flight: &Flight) -> Option<Overdue> {
+        let promised = self.promised.get(&vertex)?.iter();
+        Some(Overdue::new(promised.filter_map(|(at, number)| Some((*at, self.value(*number, flight)?))).collect()))
     }
 
     pub fn watermarks(&self, vertex: usize, flight: &Flight) -> Watermarks {
@@ -93,7 +113,7 @@ impl CircuitFrontiers {
         let (frontier, cached) = &self.distinct[number];
         if cached.get().0 != flight.epoch {
             // `None` is less than any time.
-            let least = frontier.0.iter().map(|(clock, time)| value_at(time, read(*clock, flight)?)).min();
+            let least = frontier.0.iter().map(|(clock, time)| least_from(time, read(*clock, flight)?)).min();
             cached.set((flight.epoch, least.flatten()));
         }
         cached.get().1

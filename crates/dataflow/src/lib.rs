@@ -31,6 +31,7 @@ pub mod local;
 mod lookup;
 mod meter;
 mod one_shot;
+mod overdue;
 mod restore;
 mod run;
 mod saving;

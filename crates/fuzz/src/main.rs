@@ -25,6 +25,8 @@ enum Command {
     Retentions(Seeds),
     /// As-of joins, histories, closed windows and expiring rows, against PostgreSQL.
     EventTime(Seeds),
+    /// Windows over joins, local days and every comparison, with watermarks and in zones whose clocks change
+    ClockChanges(Seeds),
     /// Standing queries of the shapes that the planner has rules for, such as ties in a relation that is read twice, against PostgreSQL.
     Idioms(Seeds),
     /// Standing queries whose rewrites depend on the kinds of their tables, against PostgreSQL.
@@ -111,6 +113,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Stops(seeds) => queries::run_stops(&seeds.campaign(), &start()?),
         Command::Retentions(seeds) => queries::run_retentions(&seeds.campaign(), &start()?),
         Command::EventTime(seeds) => queries::run_event_time(&seeds.campaign(), &start()?),
+        Command::ClockChanges(seeds) => queries::run_clock_changes(&seeds.campaign(), &start()?),
         Command::Idioms(seeds) => queries::run_idioms(&seeds.campaign(), &start()?),
         Command::Rules(seeds) => queries::run_rules(&seeds.campaign(), &start()?),
         Command::Times(seeds) => queries::run_times(&seeds.campaign(), &start()?),

@@ -2,7 +2,7 @@
 //!
 //! One may be absent in any epoch, and a node that is being built has none, since it sees old rows.
 
-use freshet_bounds::{rises_with, value_at};
+use freshet_bounds::rises_with;
 use freshet_plan::Expr;
 
 /// For each input and each of its columns. An aggregate has one list, for the columns of its groups.
@@ -18,5 +18,5 @@ impl Watermarks {
 /// The watermark of a time that is computed from one input's columns, if it never falls as they rise.
 pub fn watermark_of(expr: &Expr, input: usize, watermarks: &Watermarks) -> Option<i64> {
     let watermark = watermarks.column(input, rises_with(expr)?)?;
-    value_at(&freshet_scalar::despite_clock_changes(expr), watermark)
+    freshet_scalar::least_from(expr, watermark)
 }

@@ -18,7 +18,8 @@ pub enum Clock {
     Watermark(TableId),
 }
 
-/// The least of some times, each computed from a clock, which is its column 0.
+/// The least of some times, each computed from a clock, which is its column 0. Where a zone's clocks make such a time
+/// fall, the least that it can still become counts.
 ///
 /// As the frontier of a column it is a promise: no net change in this epoch or a later one, be it an insertion or a retraction,
 /// has a lesser value there. NULLs may still come. A column that is always NULL has a frontier without any times.

@@ -57,19 +57,10 @@ pub struct Expiry {
     /// A time, over the facts. It can't fail.
     pub term: Expr,
     /// Non-decreasing functions of `now()`, which is their column 0. No edit or window concerns a fact whose term is NULL,
-    /// or is below all of them.
+    /// or is below all of them. Where a zone's clocks make one fall, the least that it can still become counts.
     pub bounds: Vec<Expr>,
     /// If set, the window ends at this table's greatest event time, which the bounds read in place of `now()`.
     pub newest_of: Option<TableId>,
-}
-
-impl Expiry {
-    /// The type of the time that the bounds read.
-    pub fn clock_type(&self) -> Type {
-        let mut read = Type::TimestampTz;
-        self.bounds.iter().for_each(|bound| bound.for_each_column(&mut |_, ty| read = ty));
-        read
-    }
 }
 
 /// Stores a dimension by its key, with the shards that follow each row.

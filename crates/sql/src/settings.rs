@@ -432,7 +432,7 @@ fn checked(name: &str, value: &str, default: &str, rule: Rule) -> Result<String>
                 format!("<{east}{}>{west}{offset}", offset.replace(':', ""))
             }
             Ok(_) => return Err(invalid()),
-            Err(_) => value.parse::<Zone>().map_err(|_| invalid())?.proper_name().to_owned(),
+            Err(_) => value.parse::<Zone>().map_err(|_| invalid())?.checked()?.proper_name().to_owned(),
         },
         Rule::Isolation => match value.to_ascii_lowercase().as_str() {
             level @ ("read uncommitted" | "read committed" | "repeatable read") => level.to_owned(),

@@ -29,6 +29,7 @@ use crate::clock;
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
+use crate::overdue::Overdue;
 use crate::unfinished;
 
 /// A join is exploding once it has read stored rows again for this many pairs, and for so many times as many as it has
@@ -236,13 +237,18 @@ impl<'a> Run<'a> {
                 let (leaps, kept_versions) = (&self.flight.leaps.clone(), &self.flight.kept_versions.clone());
                 let context = Context { epoch, time, leaps, kept_versions, tables, watermarks };
                 let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
-                let mut out = Emitter { is_receiving: true, pairing, ..Emitter::new(self, vertex) };
+                // A frontier holds only for an epoch's net changes.
+                let is_whole = self.flight.is_undivided() && !self.has_backlog(vertex);
+                let overdue = is_whole.then(|| self.circuit.frontiers.overdue(vertex, self.flight)).flatten();
+                let mut out = Emitter { is_receiving: true, pairing, overdue, ..Emitter::new(self, vertex) };
                 if this.kind == Kind::Kernel && !tables.have_spilled() {
                     out.fuel = out.fuel.for_replays();
                 }
                 let outcome = operator.receive(&context, records, &mut out);
                 if out.has_backlog() {
                     out.run.flight.pairings.insert(vertex, out.pairing);
+                } else if let (Some(overdue), Ok(())) = (&out.overdue, &outcome) {
+                    overdue.assert_none();
                 }
                 if operator.has_unsent() {
                     self.circuit.unsent.borrow_mut().insert(vertex);
@@ -390,6 +396,7 @@ struct Emitter<'r, 'a> {
     has_paired: bool,
     /// The [`Probe::blocks_read`] that have burnt fuel.
     blocks_read: u64,
+    overdue: Option<Overdue>,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
@@ -403,6 +410,7 @@ impl<'r, 'a> Emitter<'r, 'a> {
             is_receiving: false,
             pairing: Pairing::default(),
             has_paired: false,
+            overdue: None,
         }
     }
 
@@ -435,6 +443,9 @@ impl Emit for Emitter<'_, '_> {
         let port = Port { vertex: self.vertex, index: output as usize };
         if !self.is_receiving {
             return self.run.emit(port, &batch);
+        }
+        if let Some(overdue) = &mut self.overdue {
+            overdue.note(&batch);
         }
         if self.run.may_defer(self.vertex) {
             // A join has burnt fuel for its pairs already.

@@ -18,6 +18,7 @@ mod results;
 mod resumption;
 mod steps;
 mod tables;
+mod zones;
 
 use freshet_dataflow::local::Local;
 use freshet_plan::{Relation, Value};

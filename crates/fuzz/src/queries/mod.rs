@@ -68,6 +68,11 @@ pub fn run_event_time(campaign: &Campaign, server: &Server) -> anyhow::Result<Re
     run_scenarios(campaign, server, generate::event_time::scenario)
 }
 
+/// Plays scenarios with watermarks, in zones whose clocks change.
+pub fn run_clock_changes(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::event_time::with_clock_changes)
+}
+
 /// Plays scenarios with thousands of rows and groups, on clusters of up to 64 members.
 pub fn run_large(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::large::scenario)

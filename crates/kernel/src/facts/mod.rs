@@ -10,7 +10,7 @@ mod uncovered;
 
 use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
-use freshet_plan::{Lanes, Type, Value};
+use freshet_plan::{Expr, Lanes, Type, Value};
 use freshet_protocol::{Epoch, VNODES, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, array_of, key_hash, varint, vnode_of};
 use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Blocks, Rows, StoredRow, decode};
@@ -57,10 +57,10 @@ pub struct Facts {
 
 struct Expiry {
     term: KeyProgram,
-    bounds: Vec<KeyProgram>,
+    /// Each with the program that encodes a value of it.
+    bounds: Vec<(Expr, KeyProgram)>,
     /// The bounds are of the one watermark that the operator is given, and not of `now()`.
     by_watermark: bool,
-    clock_type: Type,
 }
 
 /// What some facts mean for their shards' references.
@@ -82,9 +82,8 @@ impl Facts {
             identity: (!append_only).then(|| plan.identity.clone()),
             expiry: expiry.map(|it| Expiry {
                 term: program(&it.term),
-                bounds: it.bounds.iter().map(program).collect(),
+                bounds: it.bounds.iter().map(|it| (it.clone(), KeyProgram::new(&[Expr::column(0, it.ty)]))).collect(),
                 by_watermark: it.newest_of.is_some(),
-                clock_type: it.clock_type(),
             }),
             first_epoch: plan.retained.as_ref().and_then(|it| it.first_epoch).filter(|_| append_only),
             spread: vec![0; shape.paths.len()],
@@ -324,10 +323,13 @@ impl Facts {
 
     /// The facts whose terms have lesser ordinals have expired.
     fn horizon(&self, context: &Context) -> u64 {
-        let Some(Expiry { bounds, by_watermark, clock_type, .. }) = &self.expiry else { return 0 };
+        let Some(Expiry { bounds, by_watermark, .. }) = &self.expiry else { return 0 };
         let time = if *by_watermark { context.watermarks.column(0, 0) } else { Some(context.time.0) };
-        let now = [array_of(*clock_type, [&time.map_or(Value::Null, Value::Int)])];
-        bounds.iter().map(|bound| bound.each(&now, 1).ordinal(0).unwrap_or(0)).min().unwrap_or(0)
+        let ordinal = |(bound, encoder): &(Expr, KeyProgram)| {
+            let least = Value::Int(freshet_scalar::least_from(bound, time?)?);
+            encoder.each(&[array_of(bound.ty, [&least])], 1).ordinal(0)
+        };
+        bounds.iter().map(|bound| ordinal(bound).unwrap_or(0)).min().unwrap_or(0)
     }
 
     fn forget_expired(&self, context: &Context, out: &mut dyn Emit) -> Result<(), OverBudget> {

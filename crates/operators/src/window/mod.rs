@@ -87,7 +87,8 @@ impl Window {
         let mut inputs = Inputs::default();
         let calls: Vec<_> = window.calls.iter().map(|call| Call::new(call, order, &mut inputs)).collect();
         let layout = Layout::of_window(&input.types, window, &inputs.0);
-        let reach = Reach::of(&calls, !inputs.0.iter().any(|(expr, _)| adds_months(expr)));
+        let fall = inputs.0.iter().map(|(expr, _)| freshet_scalar::greatest_fall(expr)).max().unwrap_or(0);
+        let reach = Reach::of(&calls, !inputs.0.iter().any(|(expr, _)| adds_months(expr)), fall);
         let has_marks = reach.unbounded == [true, false] && calls.iter().all(Call::can_summarize);
         let time =
             window.order.first().filter(|sort| !sort.descending && !sort.nulls_first).map(|sort| sort.expr.clone());

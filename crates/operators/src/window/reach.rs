@@ -7,6 +7,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 
 use freshet_limits::note_stored_rows;
+use freshet_plan::Value;
 use freshet_state::Rows;
 
 use super::call::{Call, Edge};
@@ -27,6 +28,9 @@ pub struct Reach {
     pub peers: bool,
     /// and the rows up to these values.
     limits: Vec<Input>,
+    /// The microseconds by which a limit may be out of order with those of other rows, as it is where a zone's clocks are
+    /// changed. The rows that far beyond it count too, so that a search may end at the first row that is out of reach.
+    fall: i64,
 }
 
 /// A distinct row, and its count before and after the changes.
@@ -49,9 +53,9 @@ pub struct Stretch<'a> {
 }
 
 impl Reach {
-    /// `slides` says whether the limits of ranges never fall as the row's own value rises.
-    pub fn of(calls: &[Call], slides: bool) -> Self {
-        let mut reach = Self::default();
+    /// `slides` says whether the limits of ranges fall by no more than `fall` as the row's own value rises.
+    pub fn of(calls: &[Call], slides: bool, fall: i64) -> Self {
+        let mut reach = Self { fall, ..Self::default() };
         for (direction, edge) in calls.iter().flat_map(|call| call.edges().into_iter().enumerate()) {
             match edge {
                 Edge::Unbounded => reach.unbounded[direction] = true,
@@ -81,9 +85,13 @@ impl Reach {
     /// whether the reach is unbounded.
     fn covers(&self, direction: usize, row: &Row, other: &Row, between: i64) -> bool {
         let is_within = |limit: &[u8]| if direction == AHEAD { other.order <= limit } else { other.order >= limit };
+        let is_near = |limit: &Input| match (row.value(*limit), limit.field.take_value(&mut { other.order })) {
+            (Value::Int(limit), Value::Int(other)) => limit.abs_diff(other) <= self.fall as u64,
+            _ => false,
+        };
         between < self.rows[direction]
             || (self.peers && row.order == other.order)
-            || self.limits.iter().any(|limit| is_within(row.input(*limit)))
+            || self.limits.iter().any(|limit| is_within(row.input(*limit)) || self.fall > 0 && is_near(limit))
     }
 
     /// The stretch around the first of the changes, which takes in as many of the next as are near.

@@ -65,7 +65,7 @@ pub(crate) use self::field::Field;
 pub(crate) use self::json::wrong_kind;
 pub use self::revisions::original;
 pub(crate) use self::revisions::revised;
-pub use self::zone::Zone;
+pub use self::zone::{Zone, greatest_fall, least_from};
 use crate::decimal::{numeric, scale_of, with_scale};
 use crate::eval::kernel::{Check, Kernel};
 

@@ -1,5 +1,7 @@
 //! `AT TIME ZONE`. The rules of the zones are compiled in and not read from the machine, so all workers agree.
 
+mod changes;
+
 use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
@@ -8,10 +10,11 @@ use freshet_rows::array::{self, List};
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
+pub use self::changes::{greatest_fall, least_from};
 use super::{Builtin, Field};
 use crate::calendar::{self, DAY, SECOND, if_finite};
 use crate::error::quoted;
-use crate::eval::kernel::{Any, AnyArray, Float8, Interval, Parsed, Timestamp, VarNumeric, Word};
+use crate::eval::kernel::{Any, AnyArray, Float8, Interval, Parsed, Text, Timestamp, VarNumeric, Word};
 use crate::eval::output::InZone;
 use crate::{BigDecimal, Code, Error, Result, parse_in, print_in};
 
@@ -20,6 +23,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "local_to_utc"(zone: Parsed<Zone>, local: Timestamp) -> Timestamp = zone.to_utc(local)?;
     partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "date_trunc in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
+    partial "least truncated to"(field: Word<Field>, start: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.least_truncated_to(field, start)?;
+    partial "checked zone"(zone: Parsed<CheckedZone>) -> Text = zone.0.name().to_owned();
     partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
     partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
         field.of_timestamp(zone.to_local_for(field, at)?)?.map(BigDecimal::from);
@@ -70,6 +75,18 @@ impl FromStr for Zone {
         };
         zone.map(|rules| Self(rules, name.into()))
             .map_err(|_| Code::InvalidParameter.error(format!("time zone {} not recognized", quoted(name))))
+    }
+}
+
+/// A zone that a new statement may use.
+#[derive(Clone)]
+struct CheckedZone(Zone);
+
+impl FromStr for CheckedZone {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        name.parse().and_then(Zone::checked).map(Self)
     }
 }
 
@@ -159,17 +176,6 @@ impl Zone {
     /// The zone's offset at an instant, in microseconds east of UTC.
     pub(crate) fn offset_at(&self, at: i64) -> Result<i64> {
         Ok(i64::from(self.0.to_offset(instant(at)?).seconds()) * SECOND)
-    }
-
-    /// The most that its clocks are set forward or back at once, in microseconds. Changes before 1970 do not count.
-    pub(crate) fn greatest_change(&self) -> i64 {
-        /// Enough to reach the rules that hold for ever, in every zone.
-        const CHANGES_MAX: usize = 300;
-        let start = jiff::Timestamp::UNIX_EPOCH;
-        let later = self.0.following(start).take(CHANGES_MAX).map(|change| change.offset());
-        let offsets = Vec::from_iter([self.0.to_offset(start)].into_iter().chain(later));
-        let changes = offsets.windows(2).map(|pair| (pair[1].seconds() - pair[0].seconds()).abs());
-        i64::from(changes.max().unwrap_or(0)) * SECOND
     }
 
     /// Its offset and its abbreviation at an instant.

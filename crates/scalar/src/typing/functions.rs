@@ -11,7 +11,7 @@ use super::nested::{array_function, json_function, plain};
 use super::operators::binary;
 use super::overload;
 use super::watch::is_watching;
-use super::zoned::{in_time_zone, zone_argument};
+use super::zoned::{in_time_zone, is_in_utc, with_checked_zone, zone_argument};
 use crate::builtins::{Field, Zone};
 use crate::decimal::numeric;
 use crate::{Code, Result, fold};
@@ -42,7 +42,7 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         ("timezone", 2) => at_time_zone(args.remove(0), args.remove(0)),
         ("date_trunc", 3) => {
             args[1] = coerce(args[1].clone(), Type::TimestampTz)?;
-            overload::call(named(name), args)
+            Ok(with_checked_zone(overload::call(named(name), args)?, 2))
         }
         ("format", 1..) => format(args.remove(0), args),
         ("num_nulls", 1..) => count_nulls(args),
@@ -162,6 +162,11 @@ fn nullif(value: Expr, unless: Expr) -> Result<Expr> {
         (Float4 | Date | Timestamp | TimestampTz, _) => Some(value.ty),
         _ => None,
     };
+    if matches!((value.ty, unless.ty), (Date | Timestamp, TimestampTz)) && !is_in_utc() {
+        // A local time that the clocks skip would not come back from its instant.
+        let null = Expr::literal(Value::Null, value.ty);
+        return super::case(vec![(binary("=", value.clone(), unless)?, null)], Some(value));
+    }
     let (value, unless) = comparable(value, unless)?;
     let ty = value.ty;
     cast(Expr::call(Function::Named("nullif".to_owned()), vec![value, unless], ty), kept.unwrap_or(ty))
@@ -261,9 +266,9 @@ fn at_time_zone(zone: Expr, at: Expr) -> Result<Expr> {
             ExprKind::Literal(Value::Text(name)) if name.eq_ignore_ascii_case("utc") => at,
             _ if zone.ty == Type::Interval => binary(op, at, zone)?,
             ExprKind::Literal(Value::Text(known)) if !is_watching() => {
-                known.parse::<Zone>().and_then(|_| resolve(name, vec![zone.clone(), at]))?
+                known.parse().and_then(Zone::checked).and_then(|_| resolve(name, vec![zone.clone(), at]))?
             }
-            _ => resolve(name, vec![zone, at])?,
+            _ => with_checked_zone(resolve(name, vec![zone, at])?, 0),
         };
         cast(shifted, ty)
     })

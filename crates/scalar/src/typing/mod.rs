@@ -15,4 +15,4 @@ pub use coerce::{assign, cast, cast_to_numeric, coerce, common_type, comparable,
 pub use functions::{case, in_list, resolve};
 pub use operators::{binary, unary};
 pub use watch::watching_literals;
-pub use zoned::{despite_clock_changes, in_time_zone, zoned_series};
+pub use zoned::{in_time_zone, zoned_series};

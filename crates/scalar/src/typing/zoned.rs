@@ -61,20 +61,15 @@ fn is_hours(span: &Expr) -> bool {
         && matches!(fold(span.clone()).kind, ExprKind::Literal(Value::Interval { months: 0, days: 0, .. }))
 }
 
-/// A lower bound of what an expression gives, now or once the time that it reads has risen. The expression must never
-/// fall, except where it converts between instants and local times, which do fall when the clocks are changed.
-pub fn despite_clock_changes(expr: &Expr) -> Expr {
-    let ExprKind::Call(function, args) = &expr.kind else { return expr.clone() };
-    let mut args = Vec::from_iter(args.iter().map(despite_clock_changes));
-    if let ("add in zone" | "cast in zone", [time, .., zone]) = (crate::builtins::name_of(function), &mut args[..])
-        && let (Type::Timestamp | Type::TimestampTz, ExprKind::Literal(Value::Text(zone))) = (time.ty, &zone.kind)
-        && let Ok(zone) = zone.parse::<Zone>()
-    {
-        // Adding days converts twice, and each conversion can meet a change.
-        let slack = Value::Interval { months: 0, days: 0, micros: 2 * zone.greatest_change() };
-        *time = Expr::call(Function::Subtract, vec![time.clone(), Expr::literal(slack, Type::Interval)], time.ty);
+/// The call, changed to fail unless the zone that it has at this position is [checked](Zone::checked).
+pub(super) fn with_checked_zone(mut call: Expr, at: usize) -> Expr {
+    if let ExprKind::Call(_, args) = &mut call.kind {
+        let checked = Expr::call(Function::Named("checked zone".to_owned()), vec![args[at].clone()], Type::Text);
+        if !args[at].columns().is_empty() || crate::constant(&checked).is_err() {
+            args[at] = checked;
+        }
     }
-    Expr::call(function.clone(), args, expr.ty)
+    call
 }
 
 /// The call of a builtin, changed to see its `timestamptz` arguments in the session's zone.

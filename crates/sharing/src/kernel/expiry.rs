@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_bounds::rises_with;
 use freshet_plan::kernel::Expiry;
 use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function};
-use freshet_scalar::despite_clock_changes;
 
 use crate::demand::Read;
 use crate::sources::{Name, Sources};
@@ -23,7 +22,7 @@ pub fn window(sources: &Sources, read: &Read) -> Option<Fingerprint> {
 pub fn common(sources: &Sources, reads: &[Read]) -> Option<Expiry> {
     let (alias, mut bounds) = (window(sources, reads.first()?)?, BTreeSet::new());
     for read in reads {
-        bounds.extend(final_bounds(sources, alias, read)?.iter().map(despite_clock_changes));
+        bounds.extend(final_bounds(sources, alias, read)?);
     }
     let window = sources.lookups[&alias].window.as_ref()?;
     Some(Expiry { term: window.term.clone(), bounds: bounds.into_iter().collect(), newest_of: window.newest_of })

@@ -126,7 +126,12 @@ impl<'a> Deferral<'a> {
     }
 
     /// Changes `rel`, of which only the `results` are read. `None` if nothing in it can fail.
-    pub fn defer(mut self, rel: &mut Rel, results: Ids, rows: Rows) -> Result<Option<Deferred>> {
+    pub fn defer(self, rel: &mut Rel, results: Ids, rows: Rows) -> Result<Option<Deferred>> {
+        // The binder calls this in the session's zone, and the optimizer's rules hold only in UTC.
+        freshet_scalar::in_time_zone(freshet_scalar::Zone::utc(), || self.defer_in_utc(rel, results, rows))
+    }
+
+    fn defer_in_utc(mut self, rel: &mut Rel, results: Ids, rows: Rows) -> Result<Option<Deferred>> {
         if self.context.is_frugal() {
             rel.settle_ties(self.context);
         }

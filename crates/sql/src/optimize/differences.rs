@@ -3,7 +3,7 @@
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_scalar::calendar::DAY;
-use freshet_scalar::{binary, cast, fold, original};
+use freshet_scalar::{Zone, binary, cast, fold, in_time_zone, original};
 
 use crate::rel::Ids;
 use crate::rel::exprs::{args, as_literal, compare, is_over, text};
@@ -35,7 +35,8 @@ pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
         _ => return None,
     };
     let (later, earlier) = (operands[0].clone(), operands[1].clone());
-    let shifted = |op, time, ty| cast(binary(op, time, bound).ok()?, ty).ok();
+    // The days of a difference have 24 hours, whatever the session's zone.
+    let shifted = |op, time, ty| in_time_zone(Zone::utc(), || cast(binary(op, time, bound).ok()?, ty).ok());
     if is_over(&later, left) && is_over(&earlier, right) {
         Some(compare(later.clone(), *comparison, shifted("+", earlier, later.ty)?))
     } else if is_over(&later, right) && is_over(&earlier, left) {

@@ -77,7 +77,12 @@ fn is_infallible_scan(plan: &Plan) -> bool {
 fn pane(time: &Expr, comparison: Comparison, bound: &Expr) -> Option<Expr> {
     let step = step_micros(bound).filter(|_| time.ty != Type::Date)?;
     // A time is after a bound if it is at least a microsecond later.
-    let is_after = matches!(comparison, Comparison::Gt | Comparison::LtEq);
+    let is_after = match comparison {
+        Comparison::Gt | Comparison::LtEq => true,
+        Comparison::GtEq | Comparison::Lt => false,
+        // These tell one time of a pane from its others.
+        Comparison::Eq | Comparison::NotEq => return None,
+    };
     let origin = freshet_bounds::value_at(bound, 0)?.rem_euclid(step) + i64::from(is_after);
     let stride = Expr::literal(Value::Interval { months: 0, days: 0, micros: step }, Type::Interval);
     let args = vec![stride, time.clone(), Expr::literal(Value::Int(origin), time.ty)];

@@ -29,6 +29,8 @@ fn session_zone_arithmetic() {
         ),
         ("SELECT count(*) FROM t, generate_series(zoned, '2027-01-28', '-1 month')", "5"),
         ("SELECT age(TIMESTAMPTZ '2027-10-31 01:10Z', '2027-10-31 00:50Z')", "-00:40:00"),
+        ("SELECT nullif(plain - INTERVAL '10 hours', zoned) FROM t WHERE id = 2", "2027-03-28 02:30:00"),
+        ("SELECT count(nullif(plain, zoned)) FROM t", "0"),
         ("SELECT now() - localtimestamp", "00:00:00"),
         ("SELECT age(plain, zoned) FROM t WHERE id = 2", "00:00:00"),
         ("SELECT date_bin('1 day', zoned, TIMESTAMP '2027-01-01')::text FROM t WHERE id = 1", "2027-03-27 00:00:00+01"),
@@ -124,5 +126,23 @@ fn a_table_takes_infinite_times_once_its_imported_view_is_gone() {
         freshet_sql::define(&mut catalog, &parse(ddl).unwrap()).unwrap();
         catalog.note_views_of_finite_times();
         assert_eq!(Vec::from_iter(catalog.tables.values().flat_map(|it| it.alterations.finite_for.values())), names);
+    }
+}
+
+#[test]
+fn posix_zone_that_changes_at_the_new_year_is_refused() {
+    let (mut local, environment) = (Local::new(1, 0), Environment::default());
+    let zones = [("AAA0BBB,J200/0,J1/0:30", false), ("AAA5BBB,J365/22,J100", false), ("AAA0BBB,J200/0,J2/0:30", true)];
+    for (zone, is_taken) in zones {
+        assert_eq!(freshet_sql::zone_name(zone).is_ok(), is_taken, "{zone}");
+        for call in ["at AT TIME ZONE #", "date_trunc('day', at, #)"] {
+            for argument in ["name", &format!("'{zone}'")] {
+                let rows = format!("(VALUES (TIMESTAMP '2023-12-31 23:55', '{zone}'), (NULL, 'UTC')) t (at, name)");
+                let query = format!("SELECT {} FROM {rows}", call.replace('#', argument));
+                let bound = environment.bind(local.catalog(), &parse(&query).unwrap()[0], &[]);
+                let runs = matches!(bound, Ok(Command::Select(select)) if local.run_once(&select.plan).is_ok());
+                assert_eq!(runs, is_taken, "{query}");
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Scenarios with as-of joins, histories, closed windows and expiring rows, over enough time for operators to forget.
 //!
-//! The queries are in `event_time.sql`. `t0` and `t1` have watermarks, and the rows of `t2` expire and have a history.
+//! The queries are in `event_time.sql` and `clock_changes.sql`.
+//! `t0` and `t1` have watermarks, and the rows of `t2` expire and have a history.
 
 use rand::prelude::*;
 
@@ -8,7 +9,26 @@ use super::data::Source;
 use super::{Class, Scale};
 use crate::queries::scenario::{Kind, Scenario, Step, Table, View};
 
+/// Each changes its clocks 15 or 20 minutes into a scenario. So midnight comes twice, the day before returns, the clocks
+/// skip over midnight or on from it, or they go back and forward in the small hours.
+const CHANGING_ZONES: &[&str] = &[
+    "AAA-23:40BBB-23:50,J200,J2/0:10",
+    "AAA-23:35BBB-23:50,J200,J2/0:05",
+    "AAA-23:40BBB-23:50,J1/23:55,J200",
+    "AAA-23:40BBB-23:50,J2/0,J200",
+    "AAA-2:40BBB-2:50,J200,J1/3:05",
+    "AAA-2:40BBB-2:50,J1/2:55,J200",
+];
+
 pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
+    of_templates(seed, include_str!("event_time.sql"), "UTC")
+}
+
+pub(in crate::queries) fn with_clock_changes(seed: u64) -> Scenario {
+    of_templates(seed, include_str!("clock_changes.sql"), CHANGING_ZONES[seed as usize % CHANGING_ZONES.len()])
+}
+
+fn of_templates(seed: u64, templates: &str, zone: &'static str) -> Scenario {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let kinds =
         [Kind::Watermarked(rng.random_range(0..15)), Kind::Watermarked(rng.random_range(0..15)), Kind::Keyed(1)];
@@ -20,7 +40,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
         source
     };
     let sources = Vec::from_iter(kinds.into_iter().enumerate().map(source));
-    let templates = Vec::from_iter(include_str!("event_time.sql").lines().filter(|line| !line.starts_with("--")));
+    let templates = Vec::from_iter(templates.lines().filter(|line| !line.starts_with("--")));
 
     let (mut steps, mut minute, mut views) = (Vec::new(), 0, 0);
     for epoch in 0..rng.random_range(10..24) {
@@ -28,8 +48,8 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
         if epoch == 0 || rng.random_bool(0.15) {
             let view = |_| {
                 views += 1;
-                let query = expand(templates.choose(rng).unwrap(), rng);
-                View { name: format!("v{views}"), query, is_materialized: true, zone: "UTC" }
+                let query = expand(templates.choose(rng).unwrap(), rng).replace("$zone", zone);
+                View { name: format!("v{views}"), query, is_materialized: true, zone }
             };
             steps.push(Step::Create((0..6).map(view).collect()));
         }
