@@ -51,7 +51,9 @@ mod tests {
 
     fn check(ty: Type, changes: &[(Value, i64)]) {
         let mut overdue = Overdue::new(vec![(0, 10)]);
-        changes.iter().for_each(|(time, count)| overdue.note(&Batch::from_values(&[ty], &[(vec![time.clone()], *count)])));
+        changes
+            .iter()
+            .for_each(|(time, count)| overdue.note(&Batch::from_values(&[ty], &[(vec![time.clone()], *count)])));
         overdue.assert_none();
     }
 

@@ -15,9 +15,7 @@ use crate::Gateway;
 
 /// Diverted rows are a problem in the status for this long after the last.
 const RECENT: Duration = Duration::from_secs(600);
-/// A write whose times are all in the future counts as this old. That is more than any time zone is behind UTC.
-const TRAIL: Duration = Duration::from_secs(24 * 3600);
-/// But if they are further ahead than this, it does not count at all.
+/// Times that are further ahead than this never move a watermark, even if a table gets no others.
 const PLAUSIBLE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The event times of a write, kept until its epoch is known, since the epoch decides which of them are late.
@@ -30,21 +28,15 @@ impl EventTimes {
         self.0.extend(table.watermark.map(|watermark| columns[watermark.column].clone()));
     }
 
-    /// The least, and the time that the write counts as for the watermark.
-    ///
-    /// Times beyond the horizon are ignored if the write has others. If it has not, its table's senders may all write
-    /// local time, and a watermark that never moved would let their state grow for ever. So it trails the present.
+    /// The least, and the time that the write counts as for the watermark. Times beyond the horizon do not count.
     pub(crate) fn bounds(&self, horizon: Timestamp) -> EventBounds {
         let oldest = self.columns().filter_map(arrow::compute::min).min().map(Timestamp);
         // Arrow's kernel serves the usual case, which is on the path of every event.
         let greatest = self.columns().filter_map(arrow::compute::max).max().map(Timestamp);
         let is_present = |time: &Timestamp| *time <= horizon && !is_infinite(time.0);
         let is_plausible = |time: Timestamp| time > horizon && time <= horizon + PLAUSIBLE_MAX;
-        let newest = greatest
-            .filter(is_present)
-            .or_else(|| self.times().filter(is_present).max())
-            .or_else(|| self.times().any(is_plausible).then(|| horizon - TRAIL));
-        EventBounds { oldest, newest }
+        let newest = greatest.filter(is_present).or_else(|| self.times().filter(is_present).max());
+        EventBounds { oldest, newest, is_ahead: newest.is_none() && self.times().any(is_plausible) }
     }
 
     fn count_before(&self, watermark: Timestamp) -> u64 {

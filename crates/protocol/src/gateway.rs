@@ -180,6 +180,8 @@ pub struct EventBounds {
     pub oldest: Option<Timestamp>,
     /// The greatest of those that may move the watermark.
     pub newest: Option<Timestamp>,
+    /// They are all in the future, and some are near enough to be from a sender in another time zone.
+    pub is_ahead: bool,
 }
 
 /// A batch's place in its producer's stream. It applies only if `first` follows the last applied batch's `last`.

@@ -37,7 +37,7 @@ impl Timestamp {
     }
 }
 
-/// A jump of the cluster's time, in which no time passed, as when all clocks were set forward.
+/// A jump of the cluster's time, in which no time may have passed: all clocks were set forward, or the cluster was down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leap {
     /// The time of the first epoch after it.

@@ -20,7 +20,9 @@ mod typing;
 
 pub use self::stages::{Stages, can_overflow};
 pub use big_decimal::{BigDecimal, too_many_digits};
-pub use builtins::{Zone, as_name, fitted, fitted_text, function_names, greatest_fall, least_from, original, unpadded, with_places};
+pub use builtins::{
+    Zone, as_name, fitted, fitted_text, function_names, greatest_fall, least_from, original, unpadded, with_places,
+};
 pub use decimal::Decimal;
 pub use error::{Code, Error, Result};
 pub use eval::caught::as_caught;
@@ -30,6 +32,6 @@ pub use runaway::can_run_away;
 pub use site::Site;
 pub use text::{family_name, parse, parse_in, print, print_in, type_name};
 pub use typing::{
-    assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list,
-    in_time_zone, nested, number, resolve, unary, unify, unify_to_compare, watching_literals, zoned_series,
+    assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list, in_time_zone, nested,
+    number, resolve, unary, unify, unify_to_compare, watching_literals, zoned_series,
 };

@@ -8,6 +8,8 @@
 //!   cluster on one machine can be wrong for a while. Such a jump is a [leap](freshet_protocol::Leap), which ages no row.
 //! - A leader that has not watched its predecessor can't know how long the cluster was down. It seals nothing until other clocks have told it.
 //!   A gateway that has outlived that predecessor does know, and is believed before any wall clock.
+//! - Those clocks may all be wrong, and so may a time that an earlier leader told but never sealed. So whatever a leader adds
+//!   to the log's time without having watched it pass is a leap too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -86,7 +88,14 @@ impl Timekeeper {
 
     /// Goes on from the cluster's time as this process knew it before it led.
     pub fn inherit(&mut self, reading: Reading) {
+        self.note_gap(self.cluster.time, reading.time);
         (self.cluster, self.is_settled) = (reading, true);
+    }
+
+    fn note_gap(&mut self, from: Timestamp, to: Timestamp) {
+        if !to.agrees_with(from) {
+            self.unrecorded_leap += to.since(from);
+        }
     }
 
     /// Notes what a node's clock shows. `node` is `None` for the leader itself.
@@ -137,6 +146,7 @@ impl Timekeeper {
                 return None;
             }
             self.is_settled = true;
+            self.note_gap(self.cluster.time, wanted);
             wanted.max(self.cluster.time)
         } else if wanted.agrees_with(steady) {
             wanted.max(slowest)
@@ -287,12 +297,26 @@ mod tests {
     }
 
     #[test]
-    fn downtime_counts_once_another_clock_confirms_it() {
+    fn downtime_is_a_leap_once_another_clock_confirms_it() {
         let mut cluster = Cluster::after_downtime(DAY);
         assert_eq!(cluster.run(60, &[0]), None);
         assert_eq!(cluster.run(5, &[0, -DAY]), None, "one of the two is wrong");
         assert_eq!(cluster.run(1, &[0, -DAY, 0]), Some(0));
-        assert_eq!(cluster.keeper.unrecorded_leap, Duration::ZERO);
+        assert_eq!(cluster.keeper.unrecorded_leap.as_secs(), DAY as u64 + 65);
+    }
+
+    #[test]
+    fn a_start_with_wrong_clocks_ages_no_row() {
+        // A gateway may have the wrong time from a leader that died before it had sealed an epoch.
+        for has_witness in [false, true] {
+            let mut cluster = Cluster::after_downtime(1);
+            let (sealed, wrong) = (cluster.keeper.cluster.time, Timestamp((START + 30 * DAY) * 1_000_000));
+            cluster.keeper.hear_gateway(cluster.began, &"n1".into(), wrong, has_witness.then_some(wrong));
+            assert_eq!(cluster.run(2, &[30 * DAY; 3]), Some(30 * DAY));
+            let leap =
+                freshet_protocol::Leap { to: cluster.keeper.cluster.time, length: cluster.keeper.unrecorded_leap };
+            assert!(leap.to.ago(Duration::from_secs(3), &[leap]) < sealed);
+        }
     }
 
     #[test]
@@ -316,7 +340,7 @@ mod tests {
         let mut cluster = Cluster::after_downtime(200);
         cluster.keeper.inherit(cluster.keeper.cluster);
         cluster.hear_gateway(0);
-        assert_eq!((cluster.run(1, &[0; 3]), cluster.keeper.unrecorded_leap), (Some(0), Duration::ZERO));
+        assert_eq!((cluster.run(1, &[0; 3]), cluster.keeper.unrecorded_leap), (Some(0), Duration::from_secs(200)));
     }
 
     #[test]

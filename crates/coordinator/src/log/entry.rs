@@ -128,6 +128,8 @@ pub struct Seal {
     pub sequences: Vec<Sequence>,
     /// Its newest event time in each table with a watermark, but at most its own time.
     pub newest: Vec<(TableId, Timestamp)>,
+    /// The tables that got a write whose times were all in the future.
+    pub ahead: Vec<TableId>,
     /// The tables in which it has late rows, each with the number of batches that brought some.
     pub late: Vec<(TableId, u64)>,
     /// Those of these batches that are numbered.

@@ -81,6 +81,10 @@ pub struct Ledger {
     pub window: u64,
 }
 
+/// Once a table has got nothing but times from the future for this long, its watermark trails the present by as much. That is
+/// more than any time zone is from UTC.
+const TRAIL: Duration = Duration::from_secs(24 * 3600);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub rules: TableRules,
@@ -88,6 +92,8 @@ pub struct Table {
     pub watermark: Option<Timestamp>,
     /// The time of its last epoch with rows, or of the first one since which its silence counts.
     pub silent_since: Option<Timestamp>,
+    /// The time of its first epoch with only times from the future, unless a later one has had others.
+    pub ahead_since: Option<Timestamp>,
     /// Inputs up to this time had expired under an earlier retention. They may be gone, so a longer one does not bring them back.
     pub expired: Option<Timestamp>,
     /// The time of its first epoch with a history. Once a version may have left that, it is the earliest of all times, since
@@ -106,6 +112,7 @@ impl Table {
             rules,
             watermark: None,
             silent_since: None,
+            ahead_since: None,
             expired: None,
             history_since: None,
             rows: 0,
@@ -114,12 +121,18 @@ impl Table {
         }
     }
 
-    /// Moves the watermark on after an epoch, in which this was the table's greatest event time.
-    fn advance_watermark(&mut self, newest: Option<Timestamp>, work: &Work) {
+    /// Moves the watermark on after an epoch, in which this was the table's greatest event time. `is_ahead` says whether a
+    /// write had only times from the future.
+    fn advance_watermark(&mut self, newest: Option<Timestamp>, is_ahead: bool, work: &Work) {
         let Some(delay) = self.rules.watermark_delay else { return };
+        self.ahead_since = self.ahead_since.or(is_ahead.then_some(work.time)).filter(|_| newest.is_none());
+        // All its senders may write local time, and a watermark that never moved would let their state grow for ever.
+        let is_trailing = is_ahead && self.ahead_since.is_some_and(|since| since <= work.time.ago(TRAIL, &work.leaps));
+        let newest = newest.or(is_trailing.then(|| work.time - TRAIL));
         self.watermark = self.watermark.max(newest.map(|newest| newest - delay));
         let idle = self.rules.watermark_idle;
-        self.silent_since = idle.map(|_| self.silent_since.filter(|_| newest.is_none()).unwrap_or(work.time));
+        self.silent_since =
+            idle.map(|_| self.silent_since.filter(|_| newest.is_none() && !is_ahead).unwrap_or(work.time));
         if idle.zip(self.silent_since).is_some_and(|(idle, since)| since < work.time.ago(idle, &work.leaps)) {
             self.watermark = self.watermark.max(Some(work.time.ago(delay, &work.leaps)));
         }
@@ -245,8 +258,20 @@ impl Ledger {
     }
 
     fn seal(&mut self, seal: &Seal) {
-        let Seal { work, sequences, newest, late, late_batches, written, tables, teams, builds, resuming, window } =
-            seal;
+        let Seal {
+            work,
+            sequences,
+            newest,
+            ahead,
+            late,
+            late_batches,
+            written,
+            tables,
+            teams,
+            builds,
+            resuming,
+            window,
+        } = seal;
         self.window = *window;
         self.leaps.clone_from(&work.leaps);
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
@@ -282,7 +307,11 @@ impl Ledger {
             self.tables.entry(table).and_modify(|table| table.note_diverted(batches, work.time));
         }
         for (id, table) in &mut self.tables {
-            table.advance_watermark(newest.iter().find(|(table, _)| table == id).map(|(_, time)| *time), work);
+            table.advance_watermark(
+                newest.iter().find(|(table, _)| table == id).map(|(_, time)| *time),
+                ahead.contains(id),
+                work,
+            );
             table.age_history(work);
         }
         for &(table, last) in written {

@@ -101,6 +101,7 @@ impl Writer {
             work,
             sequences,
             newest,
+            ahead: Vec::new(),
             written: Vec::new(),
             tables,
             teams: None,

@@ -58,7 +58,7 @@ const SWAMPED_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A producer with several batches in flight may have one overtake another. It waits this long for its turn.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(500);
-/// Every epoch repeats its leaps. Beyond this many, the oldest counts as time that has passed.
+/// Every epoch repeats its leaps. Beyond this many, the shortest counts as time that has passed.
 const LEAPS_MAX: usize = 16;
 
 /// Whom a verdict goes to.
@@ -114,6 +114,7 @@ struct Intake {
     bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
     newest: BTreeMap<TableId, Timestamp>,
+    ahead: std::collections::BTreeSet<TableId>,
     late: BTreeMap<TableId, u64>,
     late_batches: Vec<LateBatch>,
 }
@@ -342,6 +343,7 @@ impl Sealer {
             work: Arc::new(work),
             sequences: intake.sequences.into_values().chain(self.caught_up.due(ledger)).collect(),
             // A sender whose clock is ahead thus makes no row late that one with a right clock would not.
+            ahead: intake.ahead.into_iter().collect(),
             newest: intake.newest.into_iter().map(|(table, newest)| (table, newest.min(time))).collect(),
             late: intake.late.into_iter().collect(),
             late_batches: intake.late_batches,
@@ -556,7 +558,9 @@ fn leaps(ledger: &Ledger, new: Leap) -> Arc<[Leap]> {
         let histories = tables.clone().filter_map(|table| Some(now.ago(table.rules.history?, &leaps)));
         let expired = tables.filter_map(|table| table.expired_at(now, &leaps)).chain(histories).min();
         leaps.retain(|leap| expired.is_none_or(|expired| expired < leap.to));
-        leaps.drain(..leaps.len().saturating_sub(LEAPS_MAX));
+        leaps.sort_by_key(|leap| std::cmp::Reverse(leap.length));
+        leaps.truncate(LEAPS_MAX);
+        leaps.sort_by_key(|leap| leap.to);
     }
     leaps.extend((!new.length.is_zero()).then_some(new));
     leaps.into()
@@ -601,6 +605,7 @@ impl Intake {
             self.late_batches.extend(sequence.cloned().map(|sequence| LateBatch { sequence, watermark }));
             *self.late.entry(table).or_default() += 1;
         }
+        self.ahead.extend(event_times.is_ahead.then_some(table));
         if let Some(time) = event_times.newest {
             self.newest.entry(table).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }

@@ -56,22 +56,58 @@ impl Bench {
     }
 }
 
-#[test]
-fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
-    let (mut bench, seconds) = (Bench::new(), Duration::from_secs);
+/// Its table has a retention and a watermark.
+fn bench_with_retention(retention: Duration) -> Bench {
+    let mut bench = Bench::new();
     let (altered, resumed) = Default::default();
-    let retention = Some(seconds(10));
     let rules = TableRules {
         id: TABLE,
-        retention,
+        retention: Some(retention),
         altered,
-        watermark_delay: None,
+        watermark_delay: Some(Duration::ZERO),
         watermark_idle: None,
         resumed,
         holds_errors: false,
         history: None,
     };
     bench.define(vec![rules], BuildChange::Keep);
+    bench
+}
+
+fn next_seal(bench: &mut Bench, time: Timestamp, leap: Duration) -> Seal {
+    bench.now += Duration::from_secs(1);
+    let admission = Admission::new(bench.now, bench.ledger.sealed().epoch, 0);
+    bench.sealer.seal(bench.now, (time, leap), &bench.ledger, &admission).expect("one is due")
+}
+
+#[test]
+fn many_restarts_do_not_make_a_long_leap_count() {
+    let mut bench = bench_with_retention(Duration::from_hours(1));
+    let sealed = bench.seal(Timestamp(0) + Duration::from_hours(2));
+    for leap in [Duration::from_hours(720)].into_iter().chain([Duration::from_secs(10); 2 * LEAPS_MAX]) {
+        let time = bench.ledger.sealed().time + leap;
+        let seal = next_seal(&mut bench, time, leap);
+        bench.apply(seal);
+        assert!(bench.ledger.retains(TABLE, sealed) && bench.ledger.leaps.len() <= LEAPS_MAX + 1);
+    }
+}
+
+#[test]
+fn the_watermark_trails_senders_that_have_all_been_ahead_for_a_day() {
+    let mut bench = bench_with_retention(Duration::from_hours(1));
+    let at = |hour| Timestamp(0) + Duration::from_hours(hour);
+    let epochs =
+        [(100, None, None), (123, None, None), (124, Some(1), Some(1)), (125, None, Some(1)), (149, None, Some(125))];
+    for (hour, newest, watermark) in epochs {
+        let seal = next_seal(&mut bench, at(hour), Duration::ZERO);
+        bench.apply(Seal { ahead: vec![TABLE], newest: Vec::from_iter(newest.map(|it| (TABLE, at(it)))), ..seal });
+        assert_eq!(bench.ledger.tables[&TABLE].watermark, watermark.map(at), "in hour {hour}");
+    }
+}
+
+#[test]
+fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
+    let (mut bench, seconds) = (bench_with_retention(Duration::from_secs(10)), Duration::from_secs);
     let sealed = bench.seal(Timestamp(0) + seconds(100));
     let leap = seconds(86_400);
     bench.now += seconds(1);

@@ -73,7 +73,8 @@ fn day_that_returns_splits_no_group() {
 
 #[test]
 fn local_date_closes_as_soon_as_it_is_over() {
-    let mut local = with_view(WATERMARK, "America/Chicago", "SELECT count(*) FROM a GROUP BY at::date EMIT ON WINDOW CLOSE");
+    let mut local =
+        with_view(WATERMARK, "America/Chicago", "SELECT count(*) FROM a GROUP BY at::date EMIT ON WINDOW CLOSE");
     for (at, closed) in [("2025-07-01 12:00", 0), ("2025-07-02 05:00:00", 0), ("2025-07-02 05:00:01", 1)] {
         local.insert("a", &[[timestamp(at).unwrap(), 0]]);
         local.seal();
@@ -91,7 +92,8 @@ fn daily_frame_keeps_no_deleted_row() {
         "RANGE BETWEEN UNBOUNDED PRECEDING AND '1 day' FOLLOWING",
         "RANGE BETWEEN '25 hours' PRECEDING AND '1 day' PRECEDING",
     ];
-    for (frame, start) in frames.iter().flat_map(|frame| ["2025-03-08 04:00", "2025-11-01 03:00"].map(|it| (frame, it))) {
+    for (frame, start) in frames.iter().flat_map(|frame| ["2025-03-08 04:00", "2025-11-01 03:00"].map(|it| (frame, it)))
+    {
         let query = format!("SELECT at, count(*) OVER (ORDER BY at {frame}) FROM a");
         let [mut at_once, mut singly] = [0; 2].map(|_| with_view(", PRIMARY KEY (at)", "America/New_York", &query));
         let all = Vec::from_iter((0..165).map(|n| [timestamp(start).unwrap() + n * 20 * MINUTE, n]));

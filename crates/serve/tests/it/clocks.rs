@@ -51,10 +51,12 @@ async fn a_row_from_the_future_makes_no_row_of_some_hours_ago_late() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_watermark_trails_senders_that_are_all_ahead() {
+async fn a_future_row_makes_no_replay_late() {
     let cluster = Cluster::start(PINGS).await;
-    ping(&cluster, &[9]).await;
-    assert_eq!(ping(&cluster, &[-23, -25]).await["late_rows"], 1);
+    for hours in [9, -300, 1, 2, -299] {
+        assert_eq!(ping(&cluster, &[hours]).await.get("late_rows"), None, "{hours}");
+    }
+    assert_eq!(ping(&cluster, &[-301]).await["late_rows"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

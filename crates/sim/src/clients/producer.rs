@@ -82,7 +82,7 @@ async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice)
 
 async fn attempt(world: &World, number: usize, dice: &mut Dice) -> Option<Verdict> {
     let Batch { table, operation, sequence, slices, newest, .. } = world.recorder.history().batches[number].clone();
-    let event_times = freshet_protocol::gateway::EventBounds { oldest: newest, newest };
+    let event_times = freshet_protocol::gateway::EventBounds { oldest: newest, newest, is_ahead: false };
     let weight = world.scenario.row_weight;
     let slices = slices.iter().map(|slice| (Block::pack(&encode(slice)), slice.rows.len() as u32 * weight)).collect();
     let uplink = world.uplink(dice);

@@ -94,7 +94,8 @@ impl Zone {
         let from = instant(start)?;
         let mut offset = micros(self.0.to_offset(from));
         let changes = self.0.following(from).map(|change| {
-            let (at, after) = (start + (change.timestamp().as_second() - from.as_second()) * SECOND, micros(change.offset()));
+            let (at, after) =
+                (start + (change.timestamp().as_second() - from.as_second()) * SECOND, micros(change.offset()));
             Change { at, before: std::mem::replace(&mut offset, after), after }
         });
         Ok(changes.take(CHANGES_MAX).take_while(|change| change.at <= time + REACH).collect())
@@ -161,7 +162,8 @@ impl Zone {
         };
         let mut changes = self.0.following(jiff::Timestamp::UNIX_EPOCH).take(CHANGES_MAX);
         if self.0.iana_name().is_none() && changes.any(spans_years) {
-            let message = format!("time zone {} is not supported: it changes its clocks at the New Year", quoted(self.name()));
+            let message =
+                format!("time zone {} is not supported: it changes its clocks at the New Year", quoted(self.name()));
             return Err(Code::NotSupported.error(message));
         }
         Ok(self)
