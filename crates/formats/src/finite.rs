@@ -22,7 +22,7 @@ pub(crate) fn reason(table: &Table) -> String {
     let view = table.alterations.finite_for.values().next().expect("the table is marked");
     format!(
         "an infinite time is refused while the view \"{view}\" has the plan of an earlier version; \
-         create it again with CREATE OR REPLACE MATERIALIZED VIEW"
+         create it again with CREATE OR REPLACE MATERIALIZED VIEW, and with history = 'discard' if it covers rows that have expired"
     )
 }
 

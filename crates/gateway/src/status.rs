@@ -53,6 +53,17 @@ pub struct Status {
     pub is_behind_cluster: bool,
 }
 
+fn outdated_views(catalog: &freshet_plan::Catalog) -> Option<String> {
+    let outdated = catalog.views.iter().filter(|(id, view)| {
+        !view.definition.is_nameless && catalog.outdated.contains(&catalog.origin(catalog.original(**id)))
+    });
+    let names = outdated.map(|(_, view)| format!("\"{}\"", view.name)).reduce(|all, next| all + ", " + &next)?;
+    Some(format!(
+        "an earlier release made these views, and they may differ from their queries: {names}. Create each again with \
+         CREATE OR REPLACE MATERIALIZED VIEW, and with history = 'discard' if it covers rows that have expired"
+    ))
+}
+
 impl Gateway {
     pub(crate) async fn watch_complaints(self) {
         loop {
@@ -139,6 +150,7 @@ impl Gateway {
         let version = self.delivery.catalogs().held();
         let stopped = Stopped::of(&cluster, &version.catalog);
         cluster.problems.extend(stopped.problems(&version.catalog));
+        cluster.problems.extend(outdated_views(&version.catalog));
         let sinks = version.catalog.sinks.by_name.iter();
         cluster.problems.extend(sinks.filter_map(|(name, sink)| self.problem_of_netting(name, sink)));
         let diverted = |diversion| crate::late::problem(diversion, &version.catalog, self.uplink.now());

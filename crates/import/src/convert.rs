@@ -34,6 +34,7 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("KafkaSource", |source| source.add("position", NONE))?;
     tree.edit("KafkaSource", |source| source.add("key_format", NONE))?;
+    tree.edit("Catalog", |catalog| catalog.add("outdated", crate::tree::EMPTY))?;
     tree.edit("Sink", |sink| sink.add("nettings", freshet_plan::Nettings::default()))?;
     tree.edit("Sinks", |sinks| sinks.add("adopted", freshet_protocol::CatalogVersion(0)))?;
     // `copies::note_copies` fills it in.
@@ -45,7 +46,8 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 }
 
 /// Fills in what follows from the rest of a reshaped catalog.
-pub fn complete_catalog(catalog: Catalog) -> Result<Catalog> {
+pub fn complete_catalog(mut catalog: Catalog) -> Result<Catalog> {
+    crate::outdated::note(&mut catalog);
     Ok(catalog)
 }
 

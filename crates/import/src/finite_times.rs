@@ -63,7 +63,7 @@ fn fails_unawares(expr: &Expr) -> bool {
     is_such && args.last().is_some_and(|arg| is_time(arg.ty)) || args.iter().any(fails_unawares)
 }
 
-fn is_time(ty: Type) -> bool {
+pub fn is_time(ty: Type) -> bool {
     matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
 }
 

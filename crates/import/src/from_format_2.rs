@@ -117,6 +117,8 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut catalog = convert::reshape_catalog(&catalog)?;
     enable_row_security(&mut catalog);
     confine_rights(&mut catalog);
+    let staged = catalog.pending.iter_mut().flat_map(|request| &mut request.statements);
+    catalog.views.values_mut().map(|view| &mut view.sql).chain(staged).for_each(freshet_sql::quote_asof);
     crate::finite_times::require(&mut catalog);
     convert::complete_catalog(catalog)
 }

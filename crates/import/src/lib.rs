@@ -14,6 +14,7 @@ mod copies;
 mod earlier;
 mod finite_times;
 mod from_format_2;
+mod outdated;
 mod read;
 mod rewrite;
 #[cfg(test)]

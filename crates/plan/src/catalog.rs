@@ -53,6 +53,9 @@ pub struct Catalog {
     pub left_stopped: BTreeMap<ViewId, Failure>,
     /// For each materialized view that `RESUME` has given a new id: the id and the version that it was created with.
     pub origins: BTreeMap<ViewId, (ViewId, CatalogVersion)>,
+    /// The [origins](Catalog::origin) of the imported views whose rows may differ from their queries', through a fault of an
+    /// earlier release. Some may be gone.
+    pub outdated: std::collections::BTreeSet<ViewId>,
     /// The epoch at which each earlier version took effect, for the versions that this catalog still refers to. A
     /// version can't list its own epoch, which is decided only after it has been stored.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
@@ -487,6 +490,14 @@ impl Catalog {
             Relation::Table(id) => self.tables.contains_key(id),
             Relation::View(id) => self.views.contains_key(id),
         });
+    }
+
+    /// Whether an imported view is [outdated](Catalog::outdated) or keeps infinite times out of a table. Replacing it then
+    /// builds it again, even with the same query.
+    pub fn needs_new_plan(&self, view: ViewId) -> bool {
+        let origin = self.origin(self.original(view));
+        self.outdated.contains(&origin)
+            || self.tables.values().any(|it| it.alterations.finite_for.contains_key(&origin))
     }
 
     /// Removes the views that are gone from [`Alterations::finite_for`], and gives the others their current names.

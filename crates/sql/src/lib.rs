@@ -25,6 +25,7 @@ use freshet_plan::{Catalog, Expr, PendingSwap, Reader, Relation, SearchPath, Typ
 pub use command::*;
 use define::Definer;
 pub use define::infer::{ForeignTable, Question};
+pub use define::plan_anew;
 pub use define::policy_indexes::PolicyIndexes;
 pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap, swap_request};
 pub use environment::{Environment, Evaluate};
@@ -36,6 +37,7 @@ pub use live::{LiveSelect, bind_live, named_relation};
 pub use optimize::noting_passes;
 pub use settings::{Assignment, Control, Settings, zone_name};
 pub use show_create::enum_type;
+pub use syntax::event_time::quote_asof;
 pub use syntax::{CopyFormat, Directive, Subscribe, written_name_as_sql};
 
 /// One statement, known to parse.

@@ -91,6 +91,11 @@ pub struct Definer<'a> {
     removed_views: BTreeMap<ViewId, View>,
 }
 
+/// The plan that a view's query would get today, unless it would be refused. The catalog is left as it is.
+pub fn plan_anew(catalog: &mut Catalog, view: ViewId) -> Option<freshet_plan::Plan> {
+    on_large_stack(|| Some(Definer::new(catalog).bind_again(view, true).ok()?.optimized?.plan))
+}
+
 /// A view's query after binding, and after planning if that was asked for.
 struct Bound {
     columns: Vec<Column>,

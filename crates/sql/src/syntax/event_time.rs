@@ -6,7 +6,7 @@ use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::is_word;
+use super::tokens::{Offsets, is_word, tokenize};
 
 /// Makes `ASOF` the `GLOBAL` of another dialect, and `EMIT ON WINDOW CLOSE` a lock on a table with an empty name.
 pub fn respell(tokens: &mut [TokenWithSpan]) {
@@ -16,7 +16,7 @@ pub fn respell(tokens: &mut [TokenWithSpan]) {
             let lock =
                 ["FOR", "SHARE", "OF"].map(Token::make_keyword).into_iter().chain([Token::make_word("", Some('"'))]);
             tokens[at..].iter_mut().zip(lock).for_each(|(token, new)| token.token = new);
-        } else if says(&["asof"]) && begins_join(&tokens[at + 1..]) && can_end_from_item(&tokens[at - 1]) {
+        } else if is_asof_keyword(tokens, at) {
             tokens[at].token = Token::make_keyword("GLOBAL");
         } else if !says(&["at", "time"])
             && let Token::Word(word) = &mut tokens[at].token
@@ -26,6 +26,19 @@ pub fn respell(tokens: &mut [TokenWithSpan]) {
             word.keyword = Keyword::NoKeyword;
         }
     }
+}
+
+/// Quotes each `asof` that would begin an `ASOF JOIN`. In the SQL that format 2 has stored, it is a name.
+pub fn quote_asof(sql: &mut String) {
+    let (tokens, mut offsets) = (tokenize(sql).unwrap_or_default(), Offsets::new(sql));
+    let keywords = (1..tokens.len()).filter(|at| is_asof_keyword(&tokens, *at));
+    for start in Vec::from_iter(keywords.map(|at| offsets.of(tokens[at].span.start))).into_iter().rev() {
+        sql.replace_range(start..start + "asof".len(), "\"asof\"");
+    }
+}
+
+fn is_asof_keyword(tokens: &[TokenWithSpan], at: usize) -> bool {
+    is_word(tokens.get(at), &["asof"]) && begins_join(&tokens[at + 1..]) && can_end_from_item(&tokens[at - 1])
 }
 
 fn begins_join(tokens: &[TokenWithSpan]) -> bool {
@@ -63,5 +76,19 @@ pub fn without_emit_clause(query: &ast::Query) -> Option<ast::Query> {
             Some(ast::Query { body, ..query.clone() })
         }
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_imported_alias_asof_stays_a_name() {
+        let mut sql =
+            "SELECT 'é asof JOIN' FROM a ASOF\nJOIN b ON true, (TABLE c) asof LEFT JOIN d USING (asof)".to_owned();
+        super::quote_asof(&mut sql);
+        assert_eq!(
+            sql,
+            "SELECT 'é asof JOIN' FROM a \"asof\"\nJOIN b ON true, (TABLE c) \"asof\" LEFT JOIN d USING (asof)"
+        );
     }
 }

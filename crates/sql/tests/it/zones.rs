@@ -146,3 +146,18 @@ fn posix_zone_that_changes_at_the_new_year_is_refused() {
         }
     }
 }
+
+#[test]
+fn replaced_view_keeps_no_outdated_plan() {
+    let mut catalog = freshet_plan::Catalog::default();
+    let view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT to_char(n, 'FM9.') FROM t";
+    let define = |catalog: &mut freshet_plan::Catalog, ddl: &str| {
+        freshet_sql::define(catalog, &parse(ddl).unwrap()).unwrap();
+        *catalog.views.keys().next_back().unwrap()
+    };
+    let old = define(&mut catalog, &format!("CREATE TABLE t (n INT) WITH (retention = '1 day'); {view}"));
+    assert_eq!(define(&mut catalog, view), old);
+    catalog.outdated.insert(old);
+    let new = define(&mut catalog, view);
+    assert!(new != old && !catalog.needs_new_plan(new));
+}

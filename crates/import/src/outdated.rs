@@ -1,0 +1,156 @@
+//! Finds the views whose rows may differ from their queries', because of a fault of the release that planned or ran them.
+//!
+//! Their state can't be rewritten, and a view over a retention would lose rows if it were built again. So they run on, and
+//! are noted in [`Catalog::outdated`].
+
+use freshet_plan::{Bound, Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Op, Plan, Type};
+use freshet_protocol::ViewId;
+
+use crate::finite_times::is_time;
+use crate::tree::Tree;
+
+pub fn note(catalog: &mut Catalog) {
+    let plans = catalog.views.iter().filter_map(|(id, view)| Some((*id, view.materialized.as_ref()?.plan.clone())));
+    for (id, plan) in Vec::from_iter(plans) {
+        if has_faulty_operator(catalog, &plan) || has_stray_zone(catalog, id, &plan) {
+            catalog.outdated.insert(catalog.origin(id));
+        }
+    }
+}
+
+fn has_faulty_operator(catalog: &Catalog, plan: &Plan) -> bool {
+    let is_unequal = |expr: &Expr| matches!(expr.kind, ExprKind::Call(Function::Compare(Comparison::NotEq), _));
+    let is_faulty = match (&plan.op, &plan.inputs[..]) {
+        // Its new column got the frontier of one that the join leaves out.
+        (Op::Series { .. } | Op::Unnest(_), [input]) => {
+            plan.types.last().is_some_and(|ty| is_time(*ty)) && is_join_with_watermarks(catalog, input)
+        }
+        // It missed rows where the clocks change.
+        (Op::Window(window), _) => {
+            let mut adds_days = false;
+            let visit = |bound: Bound| {
+                adds_days |= count(&bound, &|expr| calls(expr, "add in zone")) > 0;
+                Ok(bound)
+            };
+            Tree::of(window).replace("Bound", visit).expect("a bound is read as what it was");
+            adds_days
+        }
+        // It tests whole panes for what only one of their times fails.
+        (Op::Join(join), [Plan { op: Op::Aggregate(panes), .. }, _]) if join.kind == JoinKind::Semi => {
+            count(&join.condition, &is_unequal) > 0 && count(&panes.group.first(), &|it| calls(it, "date_bin")) > 0
+        }
+        _ => false,
+    };
+    is_faulty
+        || count(&plan.op, &was_corrected) > 0
+        || plan.inputs.iter().any(|input| has_faulty_operator(catalog, input))
+}
+
+/// Whether it calls a function of format 2 whose correction gives other results.
+fn was_corrected(expr: &Expr) -> bool {
+    let ExprKind::Call(function, args) = &expr.kind else { return false };
+    let item = if let Type::Array(element) = expr.ty { element.ty() } else { expr.ty };
+    match &args[..] {
+        [text] if *function == Function::Cast => text.ty == Type::Text && (is_time(item) || item == Type::Time),
+        [_] => calls(expr, "to_timestamp"),
+        [value, _] => calls(expr, "to_char") && !is_time(value.ty) && !matches!(value.ty, Type::Time | Type::Interval),
+        _ => false,
+    }
+}
+
+fn is_join_with_watermarks(catalog: &Catalog, plan: &Plan) -> bool {
+    match (&plan.op, &plan.inputs[..]) {
+        (Op::Project(_) | Op::Filter(_) | Op::Series { .. } | Op::Unnest(_), [input]) => {
+            is_join_with_watermarks(catalog, input)
+        }
+        (Op::Join(join), sides) => {
+            join.kind == JoinKind::Inner
+                && join.condition.is_some()
+                && sides.iter().all(|it| may_have_watermark(catalog, it))
+        }
+        _ => false,
+    }
+}
+
+fn may_have_watermark(catalog: &Catalog, plan: &Plan) -> bool {
+    match &plan.op {
+        Op::Table(id) => catalog.tables.get(id).is_some_and(|table| table.watermark.is_some()),
+        Op::View(_) => catalog.tables.values().any(|table| table.watermark.is_some()),
+        _ => plan.inputs.iter().any(|input| may_have_watermark(catalog, input)),
+    }
+}
+
+/// Whether it uses its zone where its query would not today, as a subquery's difference of times and `nullif` did.
+fn has_stray_zone(catalog: &mut Catalog, view: ViewId, plan: &Plan) -> bool {
+    let zoned = |plan: &Plan| ["add in zone", "cast in zone", "nullif"].map(|name| count(plan, &|it| calls(it, name)));
+    let own = zoned(plan);
+    own[..2] != [0, 0] && freshet_sql::plan_anew(catalog, view).is_some_and(|anew| zoned(&anew) != own)
+}
+
+fn calls(expr: &Expr, function: &str) -> bool {
+    matches!(&expr.kind, ExprKind::Call(Function::Named(name), _) if name == function)
+}
+
+/// How many of the expressions in a value, and of their parts, are wanted.
+fn count(value: &impl serde::Serialize, is_wanted: &dyn Fn(&Expr) -> bool) -> usize {
+    fn within(expr: &Expr, is_wanted: &dyn Fn(&Expr) -> bool) -> usize {
+        let args = if let ExprKind::Call(_, args) = &expr.kind { &args[..] } else { &[] };
+        usize::from(is_wanted(expr)) + args.iter().map(|arg| within(arg, is_wanted)).sum::<usize>()
+    }
+    let mut found = 0;
+    let visit = |expr: Expr| {
+        found += within(&expr, is_wanted);
+        Ok(expr)
+    };
+    Tree::of(value).replace("Expr", visit).expect("an expression is read as what it was");
+    found
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a view with the first query is outdated, if it has the plan of the second.
+    fn is_outdated(query: &str, planned_as: &str) -> bool {
+        let ddl = format!(
+            "CREATE TABLE t (at TIMESTAMPTZ, n INT, WATERMARK FOR at AS at - INTERVAL '1 minute');
+             CREATE VIEW met AS SELECT a.* FROM t a JOIN t b ON a.n = b.n AND b.at > a.at;
+             CREATE MATERIALIZED VIEW v WITH (timezone = 'Europe/Oslo') AS {planned_as}"
+        );
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(&ddl).unwrap()).unwrap();
+        catalog.views.values_mut().next_back().unwrap().sql = query.to_owned();
+        note(&mut catalog);
+        !catalog.outdated.is_empty()
+    }
+
+    #[test]
+    fn only_views_that_an_earlier_release_may_have_got_wrong_are_outdated() {
+        let panes =
+            "SELECT count(*) FROM t WHERE at >= date_bin('1 hour', now(), '2020-01-01Z') - INTERVAL '5 hours' AND at";
+        let pairs = [
+            (
+                "SELECT count(DISTINCT n) FROM HOP(#, at, INTERVAL '1 hour', INTERVAL '2 hours') GROUP BY window_start",
+                "met",
+                "t",
+            ),
+            ("SELECT count(*) OVER (ORDER BY at RANGE '#' PRECEDING) FROM t", "1 day", "24 hours"),
+        ];
+        for (template, faulty, sound) in pairs {
+            let [faulty, sound] = [faulty, sound].map(|it| template.replace('#', it));
+            assert!(is_outdated(&faulty, &faulty) && !is_outdated(&sound, &sound), "{template}");
+        }
+        let unequal = format!("{panes} <> date_bin('1 hour', now(), '2020-01-01Z')");
+        let by_panes =
+            "SELECT * FROM (SELECT date_bin('1 hour', at, '2020-01-01Z') AS pane, max(at) FROM t GROUP BY 1) p
+            WHERE greatest(pane, max) <> now()";
+        assert!(is_outdated(&unequal, by_panes) && !is_outdated(&unequal, &unequal));
+        let [difference, sum] = ["b.at - a.at < INTERVAL '1 day'", "b.at < a.at + INTERVAL '1 day'"]
+            .map(|condition| format!("SELECT (SELECT count(*) FROM t b WHERE b.n = a.n AND {condition}) FROM t a"));
+        assert!(is_outdated(&difference, &sum) && !is_outdated(&sum, &sum));
+        let corrected =
+            "SELECT to_char(n, 'FM9.') AS a, to_char(at, 'YYYY') AS b, to_timestamp(n), n::text::date FROM t";
+        assert!(!is_outdated(corrected, corrected));
+        assert!(was_corrected(&Expr::call(Function::Cast, vec![Expr::column(0, Type::Text)], Type::Date)));
+    }
+}
