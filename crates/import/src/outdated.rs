@@ -93,13 +93,9 @@ fn calls(expr: &Expr, function: &str) -> bool {
 
 /// How many of the expressions in a value, and of their parts, are wanted.
 fn count(value: &impl serde::Serialize, is_wanted: &dyn Fn(&Expr) -> bool) -> usize {
-    fn within(expr: &Expr, is_wanted: &dyn Fn(&Expr) -> bool) -> usize {
-        let args = if let ExprKind::Call(_, args) = &expr.kind { &args[..] } else { &[] };
-        usize::from(is_wanted(expr)) + args.iter().map(|arg| within(arg, is_wanted)).sum::<usize>()
-    }
     let mut found = 0;
     let visit = |expr: Expr| {
-        found += within(&expr, is_wanted);
+        found += usize::from(is_wanted(&expr));
         Ok(expr)
     };
     Tree::of(value).replace("Expr", visit).expect("an expression is read as what it was");

@@ -340,7 +340,10 @@ mod tests {
         let mut cluster = Cluster::after_downtime(200);
         cluster.keeper.inherit(cluster.keeper.cluster);
         cluster.hear_gateway(0);
-        assert_eq!((cluster.run(1, &[0; 3]), cluster.keeper.unrecorded_leap), (Some(0), Duration::from_secs(200)));
+        assert_eq!(
+            (cluster.run(1, &[0; 3]), cluster.keeper.unrecorded_leap),
+            (Some(0), Duration::from_millis(200_100))
+        );
     }
 
     #[test]

@@ -67,7 +67,7 @@ fn day_that_returns_splits_no_group() {
         let query = format!("SELECT {day}, count(*) FROM a GROUP BY 1");
         assert_forgetting_is_harmless("America/Goose_Bay", &query, "2009-11-01 02:30:30", 10);
     }
-    let query = "SELECT at::date, at::timestamp, count(*) FROM a GROUP BY 1, 2";
+    let query = "SELECT at::date AS day, at::timestamp, count(*) FROM a GROUP BY 1, 2";
     assert_forgetting_is_harmless("America/Juneau", query, "1867-10-18 21:00", 60);
 }
 
@@ -103,8 +103,8 @@ fn daily_frame_keeps_no_deleted_row() {
             singly.seal();
         }
         assert_eq!(rows(&mut singly), rows(&mut at_once), "{frame} from {start}");
-        for [at, _] in all {
-            singly.send("a", Delete, &[[at]]);
+        for row in all {
+            singly.send("a", Delete, &[row]);
             singly.seal();
         }
         assert_eq!(rows(&mut singly), [], "{frame} from {start}");

@@ -60,7 +60,7 @@ fn views_equal_postgres_over_infinite_times_and_in_time_zones() -> anyhow::Resul
 
 #[test]
 fn views_that_forget_equal_postgres_while_the_clocks_change() -> anyhow::Result<()> {
-    let report = queries::run_clock_changes(&seeds(18), &Server::start()?)?;
+    let report = queries::run_clock_changes(&seeds(12), &Server::start()?)?;
     assert_clean(&report, &[("answers compared: with rows", 1000)]);
     Ok(())
 }

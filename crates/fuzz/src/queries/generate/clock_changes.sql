@@ -4,7 +4,7 @@ SELECT window_start, {count(DISTINCT c0)|count(*)|min(c1)} FROM ⟨HOP(¦⟩(SEL
 SELECT t, count(*), min(c1) FROM (SELECT a.* FROM t0 a JOIN t1 b ON b.c2 {>|>=|<|<=|<>} a.c2 AND b.c2 {>|<|<>} a.c2 + interval '2 minutes') j, {generate_series(timestamptz '2027-01-01 00:00Z', c2::timestamptz, '20 minutes')|unnest(ARRAY[c2, c2 - interval '1 hour'])} t GROUP BY 1
 -- Every comparison with a bound that moves in steps.
 SELECT {g:c0,|} count(*), sum(c1) FROM t{0|1} WHERE c2 {>|>=} date_bin('3 minutes', now(), '2027-01-01Z') - interval '9 minutes' AND c2 {=|<>|<>|<|<=|>|>=} date_bin('3 minutes', now(), '2027-01-01Z') {|- interval '3 minutes'} {g:GROUP BY 1|}
-SELECT c0, count(*) FROM t0 WHERE c2 {=|<>|<|<=|>|>=} {date_trunc('day', now())|date_trunc('hour', now())|current_date|localtimestamp - interval '4 minutes'|now() - interval '1 day -23:55'} GROUP BY 1
+SELECT c0, count(*) FROM t0 WHERE c2 {=|<>|<|<=|>|>=} {date_trunc('day', now())|date_trunc('hour', now())|now()::date|now()::timestamp - interval '4 minutes'|now() - interval '1 day -23:55'} GROUP BY 1
 -- Groups, partitions and keys of local times.
 SELECT {c2::date|c2::timestamp|c2::timestamptz|c2::timestamptz + interval '1 day'|date_trunc('day', c2::timestamptz)|date_trunc('hour', c2::timestamptz)|date_trunc('day', c2::timestamptz, '$zone')} AS t, {count(*)|count(DISTINCT c1)} FROM t{0|1} GROUP BY 1
 SELECT c2, sum(place) FROM (SELECT c2, rank() OVER (PARTITION BY {c2::date|date_trunc('day', c2)|date_trunc('day', c2::timestamptz, '$zone')|date_trunc('hour', c2::timestamptz, '$zone')} ORDER BY c1) AS place FROM t{0|1}) r {|WHERE place < 3} GROUP BY 1
