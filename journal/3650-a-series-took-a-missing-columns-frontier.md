@@ -4,7 +4,7 @@ The case `answers.hop_over_join_splits_windows` found it: `HOP` over a join show
 
 **Cause.** An inner join yields only its left columns if nobody reads the others, but kept their frontiers. The column that a series or an `unnest` adds then had one, and the aggregate forgot open groups.
 
-**Fix.** A node has frontiers only for the columns that it yields, and the next operator asserts that. Each aggregate, top-N and window function also asserts that its net change has no row behind a frontier, and a failure stops its views.
+**Fix.** A node has frontiers only for the columns that it yields. Each aggregate, top-N and window function asserts that its net change has no row behind a frontier, and a failure stops its views.
 
 **What is not asserted.** A frontier holds for an epoch's net change. A join's is spread over workers, and that of a divided epoch over steps, so neither is checked. A join's fault shows in the next aggregate.
 

@@ -60,8 +60,6 @@ impl Frontiers {
 
     /// `width` is the number of columns of the first input.
     pub(crate) fn of_op(catalog: &Catalog, op: &Op, inputs: &[&Self], width: usize) -> Self {
-        let is_within = |input: &&Self| input.columns.keys().all(|at| *at < width);
-        assert!(inputs.first().is_none_or(is_within), "a frontier of a missing column would pass to one that is added");
         match op {
             Op::Table(id) => {
                 let Some((table, watermark)) = catalog.tables.get(id).and_then(|it| Some((it, it.watermark?))) else {

@@ -67,7 +67,8 @@ impl CircuitFrontiers {
             this.add((vertex.stage, number), wanted, forgets);
             // These have each group or partition in one place, so one call of theirs emits a net change.
             let columns = match &node.task {
-                Task::Totals(totals) => totals.group.len(),
+                // The groups of what is only counted stay encoded. The aggregate that counts them is checked instead.
+                Task::Totals(totals) if !totals.only_counted => totals.group.len(),
                 Task::Op(Op::TopN(_) | Op::Window(_)) => usize::MAX,
                 _ => continue,
             };
