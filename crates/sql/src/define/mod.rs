@@ -320,7 +320,9 @@ impl<'a> Definer<'a> {
             index: None,
         };
         match replaced {
-            Some(Relation::View(old)) if !discards_history && self.can_stand_for(old, &view) => {
+            Some(Relation::View(old))
+                if !discards_history && !self.catalog.needs_new_plan(old) && self.can_stand_for(old, &view) =>
+            {
                 return Ok(self.restate(old, view));
             }
             Some(Relation::View(old)) => self.replace_view(old, view)?,
