@@ -18,7 +18,7 @@ async function tokens(method, path, description) {
   const request = { method, headers: { authorization: "Bearer sesame" }, body: JSON.stringify(description) };
   return (await (await fetch(`${gateway.origin}/v1/tokens${path}`, request)).json()).token;
 }
-const [ann, bob] = await Promise.all(["ann", "bob"].map((name) => tokens("POST", "", { name, subscribe: ["v"] })));
+const [ann, bob] = await Promise.all(["ann", "bob"].map((name) => tokens("POST", "", { name, subscribe: ["v", "w"] })));
 let token = ann;
 const client = new Client([proxy.address], { token: async () => token });
 

@@ -34,7 +34,7 @@ def watch_shows(text):
         seen += os.read(screen, 4096)
 
 
-ann, bob = (tokens("POST", "", {"name": name, "subscribe": ["v"]}) for name in ("ann", "bob"))
+ann, bob = (tokens("POST", "", {"name": name, "subscribe": ["v", "w"]}) for name in ("ann", "bob"))
 token = ann
 states = freshet.Client([gateway], lambda: token).live(["v"])
 screen, terminal = pty.openpty()
