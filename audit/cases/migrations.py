@@ -88,7 +88,9 @@ def history_ignores_own_transaction():
             CREATE TABLE quotes (price INT); INSERT INTO rates VALUES (1, 100); INSERT INTO loads VALUES (1, now() + INTERVAL '1 day')""")
         quote = "INSERT INTO quotes SELECT price FROM loads LEFT JOIN rates FOR SYSTEM_TIME AS OF loads.at ON rates.lane = loads.lane"
         for change in ("ALTER TABLE rates SET (history = '1 day')", "UPDATE rates SET price = 200"):
-            cluster.run(f"{change}; {'COMMIT;' * CONTROL} {quote}")
+            _, reply = cluster.sql(f"{change}; {'COMMIT;' * CONTROL} {quote}")
+            if "lacks this transaction's changes" in reply.get("error", {}).get("message", ""):
+                cluster.run(f"{change}; COMMIT; {quote}")
         quotes = cluster.run("SELECT price FROM quotes ORDER BY price NULLS FIRST")
         return quotes != [[100], [200]], f"the quotes are {quotes}, where the prices were 100 and 200"
 
@@ -211,7 +213,8 @@ def new_history_beside_replacement_panics():
             CREATE OR REPLACE MATERIALIZED VIEW invoices AS
             SELECT price FROM loads JOIN rates FOR SYSTEM_TIME AS OF loads.at ON rates.lane = loads.lane""")
         panics = [line for line in cluster.log("w1").splitlines() if "panicked" in line]
-        return status != 200 or bool(panics), f"the reply is {status} {reply.get('error', {}).get('code')}, and the worker logs {panics[:1]}"
+        has_failed = status != 200 and "has its history" not in reply["error"]["message"]
+        return has_failed or bool(panics), f"the reply is {status} {reply.get('error', {}).get('code')}, and the worker logs {panics[:1]}"
 
 
 @bug

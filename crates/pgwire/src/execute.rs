@@ -303,7 +303,12 @@ impl Connection {
             Directive::Deallocate(Some(name)) => _ = self.prepared.remove(name),
             Directive::Deallocate(None) => self.prepared.retain(|name, _| name.is_empty()),
             Directive::CopyIn { table, columns, format } => return self.copy_in(table, columns, format).await,
-            Directive::CopyOut { source, format } => {
+            Directive::CopyOut { source, whole, format } => {
+                let source = match whole {
+                    Some(name) => &Statement::selecting(&self.session.columns_to_copy(name).await?, name)
+                        .map_err(freshet_gateway::Error::from)?,
+                    None => source,
+                };
                 let cursor = self.open(source, parameters).await?;
                 return self.copy_out(cursor, format).await;
             }

@@ -79,7 +79,7 @@ const HARMLESS: &[(&str, &str, Rule)] = &[
     ("xmloption", "content", Rule::Any),
 ];
 
-/// The settings that last for one transaction, and otherwise follow those with `default_` before their names.
+/// The settings that last for one transaction, which begins with the values of those with `default_` before their names.
 const TRANSACTION_MODES: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 
 /// The most settings that a session may hold. The bound is needed because a client can invent settings, whose names
@@ -147,8 +147,12 @@ struct Savepoint {
 /// What is known of the present transaction. Outside `BEGIN`, that is the client's present request.
 #[derive(Clone, Debug, Default)]
 struct Transaction {
-    /// After `BEGIN`, the session's values as they were then.
+    /// Whether it has a `BEGIN`.
+    is_explicit: bool,
+    /// The session's values as they were at its start, once it has changed any.
     before: Option<Values>,
+    /// Whether a statement has read or written rows.
+    has_touched_rows: bool,
     /// Oldest first.
     savepoints: VecDeque<Savepoint>,
     /// See [`Settings::changes`].
@@ -176,6 +180,7 @@ impl Settings {
     pub fn start_with(&mut self, name: &str, value: &str) -> Result<()> {
         self.assign(&Assignment { name: name.to_owned(), value: Some(value.to_owned()), is_local: false })?;
         self.initial.append(&mut self.session);
+        self.transaction.before = None;
         Ok(())
     }
 
@@ -187,14 +192,12 @@ impl Settings {
                 for assignment in assignments.iter() {
                     self.assign(assignment)?;
                 }
-                if let Control::Begin(_) = control {
-                    self.transaction.before.get_or_insert_with(|| self.session.clone());
-                }
+                self.transaction.is_explicit |= matches!(control, Control::Begin(_));
             }
             Control::DiscardAll if self.is_in_transaction() => {
                 return Err(Condition::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
             }
-            Control::ResetAll | Control::DiscardAll => self.session.clear(),
+            Control::ResetAll | Control::DiscardAll => self.session_to_change().clear(),
             Control::Commit => _ = self.end_transaction(),
             Control::Rollback => self.roll_back(),
             Control::Savepoint(name) => {
@@ -230,7 +233,32 @@ impl Settings {
         Ok(())
     }
 
-    /// Ends the transaction, and restores the values from before its `BEGIN`.
+    /// Every change goes through this, so that a rollback can undo it.
+    fn session_to_change(&mut self) -> &mut Values {
+        self.transaction.before.get_or_insert_with(|| self.session.clone());
+        &mut self.session
+    }
+
+    /// Records that a statement reads or writes rows. From then on, the transaction keeps its isolation level.
+    pub fn note_rows_touched(&mut self) {
+        self.transaction.has_touched_rows = true;
+    }
+
+    /// Fails if it is too late to give this setting this value.
+    fn check_mode(&self, name: &str, value: &str) -> Result<()> {
+        let is_late = self.transaction.has_touched_rows || !self.transaction.savepoints.is_empty();
+        let mode = match name {
+            "transaction_isolation" if value != self.value("transaction_isolation") => "isolation level",
+            "transaction_read_only" if value == "off" && self.value("transaction_read_only") == "on" => {
+                "read-write mode"
+            }
+            _ => return Ok(()),
+        };
+        Condition::ACTIVE_TRANSACTION
+            .unless(!is_late, format_args!("a transaction's {mode} must be set before any query or savepoint"))
+    }
+
+    /// Ends the transaction, and restores the values from before it.
     pub fn roll_back(&mut self) {
         self.undo_from(self.transaction.first_stretch);
         if let Some(before) = self.end_transaction().before {
@@ -240,7 +268,10 @@ impl Settings {
 
     /// Takes over the values of a copy, in which a query has called `set_config`.
     pub fn take_values(&mut self, copy: Settings) {
-        (self.session, self.local) = (copy.session, copy.local);
+        if self.session != copy.session {
+            *self.session_to_change() = copy.session;
+        }
+        self.local = copy.local;
     }
 
     fn end_transaction(&mut self) -> Transaction {
@@ -265,7 +296,7 @@ impl Settings {
 
     /// Whether `BEGIN` has started a transaction that has not ended.
     pub fn is_in_transaction(&self) -> bool {
-        self.transaction.before.is_some()
+        self.transaction.is_explicit
     }
 
     /// How many changes the transaction has made. `ROLLBACK TO` sets it back to what it was at the savepoint.
@@ -312,9 +343,10 @@ impl Settings {
         let is_small = name.len() + value.len() <= SETTING_BYTES_MAX
             && self.initial.len() + self.session.len() + self.local.len() < SETTINGS_MAX;
         Condition::INVALID_PARAMETER.unless(is_small, "the session's settings are too many or too long")?;
+        self.check_mode(&name, &value)?;
         self.local.remove(&name);
         let is_local = *is_local || TRANSACTION_MODES.contains(&name.as_str());
-        if is_local { &mut self.local } else { &mut self.session }.insert(name, value);
+        if is_local { &mut self.local } else { self.session_to_change() }.insert(name, value);
         Ok(())
     }
 
@@ -332,7 +364,12 @@ impl Settings {
         match (known(name), value) {
             (known, Some(value)) => Ok((known.map_or(name, |known| known.0), value)),
             (Some((name, ..)), None) if TRANSACTION_MODES.contains(name) => {
-                Ok((name, self.value(known(&format!("default_{name}")).expect("it has a default").0)))
+                let (of_default, default, _) = *known(&format!("default_{name}")).expect("it has a default");
+                let at_start = [self.transaction.before.as_ref().unwrap_or(&self.session), &self.initial];
+                Ok((
+                    name,
+                    at_start.into_iter().find_map(|values| values.get(of_default)).map_or(default, String::as_str),
+                ))
             }
             (Some((name, default, _)), None) => Ok((name, default)),
             (None, None) => Err(unrecognized(name)),

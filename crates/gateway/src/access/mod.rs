@@ -310,9 +310,12 @@ impl Gateway {
         lifetime: Option<Duration>,
     ) -> Result<String> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
-        if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(plain) {
-            let message =
-                format!("a token's name is 1 to {NAME_BYTES_MAX} letters, digits, dots, dashes or underscores");
+        // No URL could name such a token, to revoke it.
+        let is_path_step = name == "." || name == "..";
+        if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(plain) || is_path_step {
+            let message = format!(
+                "a token's name is 1 to {NAME_BYTES_MAX} letters, digits, dots, dashes or underscores, and neither . nor .."
+            );
             return Err(Error::new(Kind::Invalid, "invalid_name", message));
         }
         let secret = format!("{SECRET_PREFIX}{:032x}", rand::random::<u128>());

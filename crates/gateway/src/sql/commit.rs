@@ -28,6 +28,7 @@ use super::locks::LockGuard;
 use super::schema::Scope;
 use super::select::patiently;
 use super::stored::{KeySet, types_of};
+use super::transaction::check_unaltered;
 use super::write::{CONFLICT_TIME_MAX, WRITE_BYTES_MAX};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
@@ -167,6 +168,9 @@ impl Session {
             defined.map_err(|error| match commit.refusal.take() {
                 Some(refusal) => refusal,
                 None if commit.is_offered => Error { sqlstate: OUTCOME_UNKNOWN, ..error },
+                // Any other SQLSTATE would say that the writes can be sent again.
+                None if commit.applied.is_some() => Error { sqlstate: OUTCOME_UNKNOWN, ..error }
+                    .hint("The transaction is committed, with its writes. Send only the statement that failed again."),
                 None => error,
             })?;
             if commit.applied.is_none() {
@@ -265,10 +269,13 @@ impl Commit {
         let is_made = |id: &TableId| !old.tables.contains_key(id) || old.is_staged(Relation::Table(*id));
         let counterpart = |id: TableId| {
             let Part { table, writes, .. } = self.parts.iter().find(|part| part.id == id).expect("it was encoded");
+            // The batch gets the table's newest version, so the coordinator can't tell that others have altered it.
+            check_unaltered(id, &writes.version.catalog, old)?;
             let is_stored = writes.version.catalog.tables.contains_key(&id);
             let is_same = |(real, it): &(&TableId, &Table)| {
                 (if is_stored { **real == id } else { is_made(real) })
                     && (&it.name, &it.columns, &it.required) == (&table.name, &table.columns, &table.required)
+                    && (&it.key, &it.constraints) == (&table.key, &table.constraints)
             };
             let (id, table) = new.tables.iter().find(is_same).ok_or_else(|| altered(&table.name))?;
             Ok::<_, Error>((*id, table.alterations.version))

@@ -57,6 +57,7 @@ impl Session {
         let name = catalog.whole_name(&name);
         self.grant.may_ingest(name)?;
         self.settings.check_writable("COPY FROM")?;
+        self.settings.note_rows_touched();
         self.transaction.check_unaltered(&schema.stored.catalog)?;
         let Some(Relation::Table(id)) = catalog.find(name) else {
             return Err(Error::new(Kind::NotFound, "undefined_table", format!("there is no table \"{name}\"")));
@@ -94,6 +95,19 @@ impl Session {
             Way::Collected(self.gateway.uplink.admit(self.client.as_str().into(), 0).await?)
         };
         Ok(CopyIn { columns, schema, write, way })
+    }
+
+    /// The columns that `COPY .. TO` gives of this relation if it names none, unless that is all of them.
+    pub async fn columns_to_copy(&mut self, name: &str) -> Result<Vec<String>> {
+        let schema = self.schema(&self.start()?, true).await?;
+        let catalog = schema.catalog();
+        let name = freshet_sql::resolve_name(catalog, &self.settings.search_path(), name)?;
+        Ok(match catalog.find(catalog.whole_name(&name)) {
+            Some(Relation::Table(id)) if !catalog.tables[&id].constraints.generated.is_empty() => {
+                named_columns(&catalog.tables[&id], &[])?.into_iter().map(|column| column.name).collect()
+            }
+            _ => Vec::new(),
+        })
     }
 
     /// Writes the slices that `decode` hands over, each with all of the table's columns. Returns how many rows they had.

@@ -122,7 +122,7 @@ impl Gateway {
             let stops = gateway.stopped(catalog).into_stops();
             let in_scope = scope.as_ref().map_or(Ok(()), |scope| scope.check(catalog));
             let sinks = catalog.sinks.clone();
-            let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
+            let defined = Defined::of_transaction(catalog, &statements, &stops, runner.is_some())?;
             // Only now, since `define_request` may say to wait for another request's swap.
             in_scope?;
             answers.check(catalog, &defined.history_at_stake, began)?;

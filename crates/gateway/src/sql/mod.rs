@@ -11,6 +11,7 @@ mod failure;
 mod fair;
 pub(crate) mod forks;
 mod history;
+mod last_query;
 mod locks;
 pub(crate) mod members;
 mod order;
@@ -158,9 +159,9 @@ impl Gateway {
 }
 
 impl Session {
-    /// Splits a script into its statements.
+    /// Splits a script into its statements. It may begin with its file's byte order mark.
     pub async fn parse(&self, sql: String) -> Result<Vec<Statement>> {
-        self.start()?.compute(move || Ok(freshet_sql::parse(&sql)?)).await
+        self.start()?.compute(move || Ok(freshet_sql::parse(sql.strip_prefix('\u{feff}').unwrap_or(&sql))?)).await
     }
 
     /// Begins a statement, whose work can then be given to the statements' threads.
@@ -178,6 +179,9 @@ impl Session {
         }
         if statement.is_ddl() {
             return self.run_ddl(std::slice::from_ref(statement)).await;
+        }
+        if statement.touches_rows() {
+            self.settings.note_rows_touched();
         }
         self.within_timeout(async |session| session.run_unlimited(statement, parameters).await).await
     }

@@ -46,9 +46,13 @@ impl Rows {
         self
     }
 
+    fn held_bytes(&self) -> usize {
+        self.ready.iter().flat_map(|batch| &batch.columns).map(|it| it.get_buffer_memory_size()).sum()
+    }
+
     /// Gives the bytes that are held.
     fn account(&mut self) -> usize {
-        let bytes = self.ready.iter().flat_map(|batch| &batch.columns).map(|it| it.get_buffer_memory_size()).sum();
+        let bytes = self.held_bytes();
         if let Some(memory) = &mut self.memory {
             memory.force(bytes);
         }
@@ -75,19 +79,34 @@ impl Rows {
         Ok(Rows { rest: Some(scan), ..rows })
     }
 
+    /// Finds all remaining rows, as far as memory allows, so that taking them can no longer fail.
+    pub(super) async fn find_all(&mut self) -> Result<()> {
+        while self.find_more().await? {
+            let bytes = self.held_bytes();
+            if let Some(memory) = &mut self.memory {
+                memory.resize_patiently(bytes).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if the scan had ended before.
+    async fn find_more(&mut self) -> Result<bool> {
+        let Some(scan) = &mut self.rest else { return Ok(false) };
+        // It has a turn only while it reads, or clients who keep their cursors open could hold all turns.
+        let _turn = scan.running().take_turn().await?;
+        match scan.next().await {
+            Ok(Some(batches)) => self.ready.extend(batches),
+            Ok(None) => self.rest = None,
+            Err(Stop::Error(error)) => return Err(error),
+            Err(Stop::TooOld) => return Err(Error::unavailable("the rows moved, or were read too slowly")),
+        }
+        Ok(true)
+    }
+
     /// The next few rows, each with a count of one, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Batch>> {
-        while self.ready.is_empty()
-            && let Some(scan) = &mut self.rest
-        {
-            // It has a turn only while it reads, or clients who keep their cursors open could hold all turns.
-            let _turn = scan.running().take_turn().await?;
-            match scan.next().await {
-                Ok(Some(batches)) => self.ready = batches.into(),
-                Ok(None) => self.rest = None,
-                Err(Stop::Error(error)) => return Err(error),
-                Err(Stop::TooOld) => return Err(Error::unavailable("the rows moved, or were read too slowly")),
-            }
+        while self.ready.is_empty() && self.find_more().await? {
             self.account();
         }
         if self.ready.is_empty() {

@@ -4,13 +4,13 @@
 //! by the commit. Until then the workers know nothing of it: a new table has only the transaction's own rows, and a query
 //! of a new materialized view runs that view's plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
-use freshet_sql::Statement;
+use freshet_sql::{Defined, Statement};
 
 use super::Running;
 use super::commit::conflict;
@@ -22,20 +22,25 @@ pub(super) struct Schema {
     /// What the workers have.
     pub stored: Arc<Version>,
     /// That catalog after the transaction's DDL, if it has any.
-    own: Option<Arc<Catalog>>,
-    /// Whether that DDL has a `CREATE MATERIALIZED VIEW`.
-    makes_views: bool,
+    own: Option<Arc<OwnCatalog>>,
+}
+
+#[derive(Clone)]
+struct OwnCatalog {
+    catalog: Catalog,
+    /// As [`Defined::predecessors`], over all of the transaction's DDL.
+    predecessors: BTreeMap<ViewId, ViewId>,
 }
 
 impl From<Arc<Version>> for Schema {
     fn from(stored: Arc<Version>) -> Schema {
-        Schema { stored, own: None, makes_views: false }
+        Schema { stored, own: None }
     }
 }
 
 impl Schema {
     pub fn catalog(&self) -> &Catalog {
-        self.own.as_deref().unwrap_or(&self.stored.catalog)
+        self.own.as_ref().map_or(&self.stored.catalog, |own| &own.catalog)
     }
 
     pub fn is_stored(&self, view: ViewId) -> bool {
@@ -51,7 +56,7 @@ impl Schema {
 
     /// Fails if the plan reads something that the transaction's DDL leaves to a copy, which begins only with the commit.
     pub fn check_copied(&self, plan: &Plan) -> Result<()> {
-        self.own.as_ref().map_or(Ok(()), |own| copies::complete_since(own, plan).map(drop))
+        self.own.as_ref().map_or(Ok(()), |own| copies::complete_since(&own.catalog, plan).map(drop))
     }
 
     /// Rewrites a plan so that it reads no view that only the transaction has.
@@ -60,24 +65,35 @@ impl Schema {
         while let Op::View(id) = plan.op
             && !self.is_stored(id)
         {
-            let view = &own.views[&id];
-            match self.stored.find(&view.name) {
-                // `TRUNCATE` has made it again. Like any view, it shows nothing of the transaction.
-                Some(Relation::View(old))
-                    if let before = &self.stored.catalog.views[&old]
-                        && !self.makes_views
-                        && before.materialized.is_some()
-                        && (&before.sql, &before.columns) == (&view.sql, &view.columns) =>
-                {
-                    plan.op = Op::View(old);
-                }
-                _ => {
-                    *plan =
-                        view.materialized.as_ref().expect("plans read only materialized views").plan.as_ref().clone()
+            match self.shown_for(own, id) {
+                Some(stored) => plan.op = Op::View(stored),
+                None => {
+                    let view = own.catalog.views[&id].materialized.as_ref();
+                    *plan = view.expect("plans read only materialized views").plan.as_ref().clone();
                 }
             }
         }
         plan.inputs.iter_mut().for_each(|input| self.resolve_views(input));
+    }
+
+    /// The stored view whose rows this one shows, if it was only made again, as by `TRUNCATE`. Like any view, it then shows
+    /// nothing of the transaction.
+    fn shown_for(&self, own: &OwnCatalog, id: ViewId) -> Option<ViewId> {
+        let stored = &self.stored.catalog;
+        let with_same_query = |id: ViewId| {
+            let (origin, view) = (own.predecessors.get(&id)?, &own.catalog.views[&id]);
+            let mut named = stored.views.iter().filter(|(old, _)| stored.is_named(Relation::View(**old)));
+            let (old, before) = named.find(|(old, _)| stored.origin(**old) == *origin)?;
+            // A rename changes the text of a query, but not when it was written.
+            let is_same = view.definition.next_id < stored.next_id || view.sql == before.sql;
+            let has_same_shape = (&view.columns, view.materialized.is_some(), &view.definition.time_zone)
+                == (&before.columns, before.materialized.is_some(), &before.definition.time_zone);
+            (is_same && has_same_shape && view.definition.next_id == before.definition.next_id).then_some(*old)
+        };
+        let is_rewritten =
+            |it| matches!(it, Relation::View(id) if !self.is_stored(id) && with_same_query(id).is_none());
+        with_same_query(id)
+            .filter(|_| !own.catalog.relations_behind([Relation::View(id)]).into_iter().any(is_rewritten))
     }
 }
 
@@ -88,7 +104,7 @@ pub(super) struct Ddl {
     /// Consecutive statements of a request are one run.
     pub runs: Vec<Arc<[Statement]>>,
     /// `base` after the runs. It is made again after an error or a `ROLLBACK TO`, and then has the same ids.
-    catalog: Option<Arc<Catalog>>,
+    catalog: Option<Arc<OwnCatalog>>,
 }
 
 impl Ddl {
@@ -122,12 +138,12 @@ impl Ddl {
         if self.catalog.is_none() {
             let (base, runs) = (self.base.clone(), self.runs.clone());
             let again = move || {
-                define(&base.catalog, Catalog { version: base.catalog.version.next(), ..base.catalog.clone() }, &runs)
+                let catalog = Catalog { version: base.catalog.version.next(), ..base.catalog.clone() };
+                define(&base.catalog, OwnCatalog { catalog, predecessors: BTreeMap::new() }, &runs)
             };
             self.catalog = Some(running.compute(again).await?);
         }
-        let makes_views = self.statements().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
-        Ok(Schema { stored: self.base.clone(), own: self.catalog.clone(), makes_views })
+        Ok(Schema { stored: self.base.clone(), own: self.catalog.clone() })
     }
 }
 
@@ -151,8 +167,8 @@ impl Scope {
         if draft.version == self.base.next() {
             return Ok(());
         }
-        let after = define(draft, draft.clone(), &self.runs)?;
-        let Some((_, name)) = affected(draft, &after).find(|(it, _)| !self.affected.contains(it)) else {
+        let after = define(draft, OwnCatalog { catalog: draft.clone(), predecessors: BTreeMap::new() }, &self.runs)?;
+        let Some((_, name)) = affected(draft, &after.catalog).find(|(it, _)| !self.affected.contains(it)) else {
             return Ok(());
         };
         Err(conflict(&format!("others have made, renamed or replaced \"{name}\", which its DDL would now change")))
@@ -170,10 +186,12 @@ fn affected<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item =
     tables.map(|(id, table)| (Relation::Table(*id), &table.name)).chain(views)
 }
 
-fn define(base: &Catalog, mut catalog: Catalog, runs: &[Arc<[Statement]>]) -> Result<Arc<Catalog>> {
+fn define(base: &Catalog, mut own: OwnCatalog, runs: &[Arc<[Statement]>]) -> Result<Arc<OwnCatalog>> {
     for run in runs {
-        freshet_sql::define(&mut catalog, run)?;
+        for (view, old) in Defined::without_staging(&mut own.catalog, run)?.predecessors {
+            own.predecessors.insert(view, own.predecessors.get(&old).copied().unwrap_or(old));
+        }
     }
-    copies::note_copies(base, &mut catalog);
-    Ok(catalog.into())
+    copies::note_copies(base, &mut own.catalog);
+    Ok(own.into())
 }

@@ -54,7 +54,7 @@ impl Session {
     }
 
     /// The request's queries still have the values of `SET LOCAL`.
-    async fn commit_keeping_settings(&mut self) -> Result<()> {
+    pub(super) async fn commit_keeping_settings(&mut self) -> Result<()> {
         let settings = self.settings.clone();
         self.commit().await?;
         self.settings.take_values(settings);
@@ -62,7 +62,7 @@ impl Session {
     }
 
     /// Binds queries and settings in order, without running them.
-    async fn rehearse(&self, schema: &Schema, statements: Arc<[Statement]>) -> Result<Vec<Command>> {
+    pub(super) async fn rehearse(&self, schema: &Schema, statements: Arc<[Statement]>) -> Result<Vec<Command>> {
         let (schema, grant, mut settings) = (schema.clone(), self.grant.clone(), self.settings.clone());
         let bind = move || {
             let mut commands = Vec::new();
@@ -84,6 +84,9 @@ impl Session {
     fn needs_commit(&self, schema: &Schema, command: &Command) -> bool {
         let (catalog, written) = (schema.catalog(), &self.transaction.tables);
         let Command::Select(select) = command else { return matches!(command, Command::Explain(_)) };
+        if self.uncommitted_history(schema, &select.plan).is_some() {
+            return true;
+        }
         let resumes = self.transaction.ddl.iter().flat_map(|ddl| ddl.statements()).any(Statement::resumes);
         sources(&select.plan).into_iter().any(|(source, _)| match source {
             _ if resumes => true,
@@ -146,13 +149,13 @@ impl Session {
             return Err(Error { sqlstate: "25000", ..Error::new(Kind::Invalid, "invalid_transaction_state", message) }
                 .hint("A transaction can't go on in another request. End this one with COMMIT."));
         }
-        self.commit_request().await?;
-        // A client passes the reply's epoch on, to read what the request has written.
-        match &mut outcome {
-            Outcome::Done { epoch, .. } => *epoch = self.min_epoch,
-            Outcome::Rows(rows) => rows.epoch = self.min_epoch,
+        match outcome {
+            // A client passes the reply's epoch on, to read what the request has written.
+            Outcome::Done { rows, .. } => self.commit().await.map(|()| Outcome::Done { epoch: self.min_epoch, rows }),
+            Outcome::Rows(rows) => {
+                Ok(Outcome::Rows(Box::pin(self.commit_after(&statements[*position], *rows)).await?.into()))
+            }
         }
-        Ok(outcome)
     }
 }
 

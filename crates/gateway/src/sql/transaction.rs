@@ -92,7 +92,7 @@ impl Transaction {
     }
 }
 
-fn check_unaltered(id: TableId, then: &Catalog, now: &Catalog) -> Result<()> {
+pub(super) fn check_unaltered(id: TableId, then: &Catalog, now: &Catalog) -> Result<()> {
     let version = |catalog: &Catalog| catalog.tables.get(&id).map(|table| table.alterations.version);
     match then.tables.get(&id) {
         Some(table) if then.version < now.version && version(then) != version(now) => Err(altered(&table.name)),
@@ -240,7 +240,7 @@ impl Session {
         }
         let _keeper = self.keep_for_expiry(table);
         let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
-        for source in tables_behind(schema.catalog(), relations_read(&write)) {
+        for source in tables_behind(&schema.stored.catalog, relations_read(&write)) {
             self.note_source(schema, source, rows.epoch);
         }
         if rows.batches.iter().all(Batch::is_empty) {
@@ -284,8 +284,14 @@ impl Session {
     }
 
     /// A transaction with DDL stays with the catalog that it began from. This fails if a table that the plan reads is no
-    /// longer as that has it, since its newer rows could then not be read.
+    /// longer as that has it, since its newer rows could then not be read. It also fails for an [`Session::uncommitted_history`].
     pub(super) async fn check_readable(&self, schema: &Schema, plan: &Plan) -> Result<()> {
+        if let Some(name) = self.uncommitted_history(schema, plan) {
+            let message =
+                format!("the history of \"{name}\" lacks this transaction's changes until they are committed");
+            let error = freshet_sql::Error::new(freshet_sql::Condition::NOT_IN_PREREQUISITE_STATE, message);
+            return Err(Error::from(error).hint("Read it FOR SYSTEM_TIME before those changes, or after COMMIT."));
+        }
         if self.transaction.ddl.is_none() {
             return Ok(());
         }
@@ -293,6 +299,17 @@ impl Session {
         sources(plan).into_iter().try_for_each(|(source, _)| match source {
             Source::Table(id) | Source::Late(id) => check_unaltered(id, &schema.stored.catalog, &now.catalog),
             Source::View(_) => Ok(()),
+        })
+    }
+
+    /// A table whose history the plan reads, and which the transaction has written or given that history. A version begins
+    /// at the time of its commit, which nobody knows yet.
+    pub(super) fn uncommitted_history<'a>(&self, schema: &'a Schema, plan: &Plan) -> Option<&'a str> {
+        sources(plan).into_iter().find_map(|(source, _)| {
+            let Source::Late(id) = source else { return None };
+            let table = schema.catalog().tables.get(&id).filter(|table| table.history.is_some())?;
+            let is_new = schema.stored.catalog.tables.get(&id).is_some_and(|stored| stored.history.is_none());
+            (is_new || self.transaction.tables.contains_key(&id)).then_some(&table.name[..])
         })
     }
 

@@ -15,6 +15,7 @@ mod limits;
 mod live;
 mod lost_rights;
 mod members;
+mod migrations;
 mod old_batches;
 mod one_off;
 mod portals;

@@ -224,7 +224,11 @@ def snapshot_begins_with_a_write():
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     db.execute("INSERT INTO copy SELECT * FROM t")
     other.execute("INSERT INTO t VALUES (2); TABLE t")
-    db.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+    try:
+        db.execute("SAVEPOINT s; SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+        raise AssertionError("the level was changed after a query")
+    except psycopg.errors.ActiveSqlTransaction:
+        db.execute("ROLLBACK TO s")
     for query, rows in [("TABLE copy", [(1,)]), ("SELECT count(*) FROM t", [(1,)]), ("SELECT id FROM t WHERE id = 2", [])]:
         try:
             assert db.execute(query).fetchall() == rows, query

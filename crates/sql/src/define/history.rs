@@ -6,11 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Definition, JoinKind, Op, Plan, Relation, Type, Value, View};
 use freshet_protocol::{TableId, ViewId};
+use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::ast::SqlOption;
 
 use super::Definer;
 use super::copies::over_originals;
 use super::pools::constant;
+use crate::bind::{Binder, Parameters};
+use crate::optimize::optimize;
+use crate::rel::Context;
 use crate::syntax::{RelationKind, identifier};
 use crate::{Condition, Error, Result};
 
@@ -54,6 +58,22 @@ impl Definer<'_> {
         self.is_same_query(old, &planned.plan)
             && (&view.columns, view.named_reads()) == (&new.columns, &new.reads[..])
             && view.definition.declared == new.definition.declared
+            && (view.materialized.is_some()
+                || matches!((self.order_of(view), self.order_of(new)), (Ok(one), Ok(other)) if one == other))
+    }
+
+    /// The order that a plain view hands on to its readers, which its own plan does not have.
+    fn order_of(&self, view: &View) -> Result<Order> {
+        let plan = |context: &mut Context| {
+            let find = |name: &str| self.names.get(name).copied();
+            let mut binder = Binder::new(context, &find, Parameters::Given(&[]));
+            binder.written_at = view.definition.next_id;
+            let query = binder.view_query(view)?;
+            let directions = query.order.iter().map(|key| (key.descending, key.nulls_first)).collect();
+            let outputs = query.outputs.into_iter().chain(query.order.into_iter().map(|key| key.expr)).collect();
+            Ok(Order { plan: optimize(context, query.rel, outputs)?.plan, directions })
+        };
+        in_time_zone(&Zone::stored(&view.definition.time_zone), || Context::planning(self.catalog, plan))
     }
 
     pub(super) fn has_history(&self, view: ViewId) -> bool {
@@ -134,6 +154,14 @@ impl Definer<'_> {
         }
         Ok(at_stake)
     }
+}
+
+#[derive(PartialEq)]
+struct Order {
+    /// It gives the view's columns, and then the values that they are sorted by.
+    plan: Plan,
+    /// For each of those, whether it descends and whether NULL comes first.
+    directions: Vec<(bool, bool)>,
 }
 
 fn built_again(view: &str, table: &freshet_plan::Table) -> Error {

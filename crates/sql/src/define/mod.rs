@@ -179,10 +179,7 @@ impl<'a> Definer<'a> {
         vacated_names.retain(|name, _| !self.names.contains_key(name));
         left_stopped.retain(|view, _| views.contains_key(view));
         origins.retain(|view, _| views.contains_key(view));
-        former_names.retain(|name, _| match self.names.get(name) {
-            Some(Relation::View(id)) => views[id].materialized.is_none() || views[id].index.is_some(),
-            _ => true,
-        });
+        former_names.retain(|name, _| !can_be_followed(views, self.names.get(name)));
     }
 
     fn apply(&mut self, statement: &Statement) -> Result<bool> {
@@ -490,6 +487,8 @@ impl<'a> Definer<'a> {
         // If it took another view's former name in this request, those who use that name have never followed it.
         let name = Some(name).filter(|name| !self.catalog.former_names.contains_key(name));
         let former = self.catalog.former_names.extract_if(.., |_, former| former.view == id).map(|(name, _)| name);
+        // Those who use a name that another view has taken go on with that one.
+        let former = former.filter(|name| !can_be_followed(&self.catalog.views, self.names.get(name)));
         let dropped = self.catalog.version;
         let record = |name| Dropped { id, name, created, dropped, name_was_taken: false };
         self.catalog.dropped.extend(former.chain(name).map(record));
@@ -526,6 +525,10 @@ impl<'a> Definer<'a> {
             .error(format!("cannot drop {} \"{name}\" because view \"{reader}\" depends on it", kind.name()))
             .hint("Use DROP ... CASCADE to drop the dependent objects too.")
     }
+}
+
+fn can_be_followed(views: &BTreeMap<ViewId, View>, bearer: Option<&Relation>) -> bool {
+    matches!(bearer, Some(Relation::View(id)) if views[id].materialized.is_some() && views[id].index.is_none())
 }
 
 /// The time zone that a new view's options name, or else that of the session.

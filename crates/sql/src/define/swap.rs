@@ -1,5 +1,5 @@
 //! Applies a request that replaces materialized views in two versions of the catalog, so that readers are never without
-//! them. A request that moves a view beside other statements takes the same way, since the move may fail. So does one that
+//! them. A request that moves a view beside other DDL or writes takes the same way, since the move may fail. So does one that
 //! gives a new view to a sink without a snapshot, which could not tell the backfill from the request's own writes.
 //!
 //! The first version only *stages* the request's new tables and views beside the old ones; see [`PendingSwap`]. Once
@@ -32,6 +32,40 @@ pub struct Defined {
     /// The tables of whose past some name would cover less, each with one such name. The caller must
     /// refuse the request if rows of one of them are past its retention or its history.
     pub history_at_stake: BTreeMap<TableId, String>,
+    /// Each view that replaces another, with the origin of the first that it stands in for.
+    pub predecessors: BTreeMap<ViewId, ViewId>,
+}
+
+impl Defined {
+    /// As [`crate::define`], with all that the statements have done.
+    pub fn without_staging(catalog: &mut Catalog, statements: &[Statement]) -> Result<Defined> {
+        let mut definer = Definer::new(catalog);
+        let has_changed = definer.apply_all(statements)?;
+        let Definer { resumed, placed, to_resume, history_at_stake, predecessors, .. } = definer;
+        Ok(Defined { has_changed, resumed, placed, to_resume, history_at_stake, predecessors })
+    }
+
+    /// As [`define_request`]. If the transaction `has_writes`, those must fail with a move that fails.
+    pub fn of_transaction(
+        catalog: &mut Catalog,
+        statements: &[Statement],
+        stops: &Stops,
+        has_writes: bool,
+    ) -> Result<Defined> {
+        let request = Request { statements, stops, has_writes };
+        if catalog.pending.is_empty() {
+            apply_or_stage(catalog, request)
+        } else {
+            define_beside_swaps(catalog, request)
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Request<'a> {
+    statements: &'a [Statement],
+    stops: &'a Stops,
+    has_writes: bool,
 }
 
 /// As [`define_request`] where nothing is stopped. Returns whether anything changed.
@@ -45,29 +79,27 @@ pub fn define_or_stage(catalog: &mut Catalog, statements: &[Statement]) -> Resul
 /// While swaps are pending, only `DROP` and requests that are independent of them are taken. Others fail with
 /// [`Condition::SWAP_PENDING`].
 pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
-    if catalog.pending.is_empty() {
-        apply_or_stage(catalog, statements, stops)
-    } else {
-        define_beside_swaps(catalog, statements, stops)
-    }
+    Defined::of_transaction(catalog, statements, stops, false)
 }
 
-fn apply_or_stage(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
+fn apply_or_stage(catalog: &mut Catalog, Request { statements, stops, has_writes }: Request) -> Result<Defined> {
     let may_replace = statements.iter().any(|it| !it.only_creates() && !is_drop(it) || it.tag() == "CREATE SINK");
     let before = may_replace.then(|| catalog.clone());
     let mut definer = Definer::new(catalog);
     definer.stops = stops.clone();
     let has_changed = definer.apply_all(statements)?;
-    let Definer { successors, stopped_before, resumed, placed, to_resume, history_at_stake, .. } = definer;
+    let Definer { successors, stopped_before, resumed, placed, to_resume, history_at_stake, predecessors, .. } =
+        definer;
     if let Some(before) = before {
         let moves = moves(&before, catalog, &placed);
-        let may_fail_alone = statements.len() > 1
+        let may_fail_alone = (statements.len() > 1 || has_writes)
             && moves.values().any(|StagedMove { from, to }| !assigned_pools(from).is_subset(&assigned_pools(to)));
         let for_sinks = catalog.sinks.beginning_without_snapshot(catalog.version).flat_map(|sink| &sink.views);
         let sink_awaits_view = for_sinks.map(|it| it.view.0).max() >= Some(before.next_id);
         if may_fail_alone || sink_awaits_view || successors.iter().any(|view| catalog.views.contains_key(view)) {
             let is_moving = moves.keys().any(|view| before.pools.moves.contains_key(view));
             Condition::SWAP_PENDING.unless(!is_moving, "another request is moving the view")?;
+            check_histories_exist(&before, catalog)?;
             let pending = PendingSwap {
                 version: catalog.version,
                 statements: statements.iter().map(|statement| statement.sql().to_owned()).collect(),
@@ -87,7 +119,20 @@ fn apply_or_stage(catalog: &mut Catalog, statements: &[Statement], stops: &Stops
             stage(catalog, after, pending);
         }
     }
-    Ok(Defined { has_changed, resumed, placed, to_resume, history_at_stake })
+    Ok(Defined { has_changed, resumed, placed, to_resume, history_at_stake, predecessors })
+}
+
+/// A staged view is backfilled before its request takes effect, and a history can't be staged, since none can be taken back.
+fn check_histories_exist(before: &Catalog, after: &Catalog) -> Result<()> {
+    for (id, view) in after.views.range(ViewId(before.next_id)..) {
+        let mut read = after.forgetful_tables(*id).filter_map(|table| before.tables.get(&table));
+        if let Some(Table { name, .. }) = read.find(|table| table.key.is_some() && table.history.is_none()) {
+            return Err(Condition::NOT_IN_PREREQUISITE_STATE
+                .error(format!("view \"{}\" would be built before \"{name}\" has its history", view.name))
+                .hint("Give the table its history in an earlier transaction."));
+        }
+    }
+    Ok(())
 }
 
 fn is_drop(statement: &Statement) -> bool {
@@ -110,10 +155,10 @@ fn changed<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = 
 
 /// Applies the statements that are allowed while a swap is pending. `DROP` is among them because it may be the only way
 /// out of a backfill that never ends. If the swap can't be made after them, it is given up.
-fn define_beside_swaps(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
+fn define_beside_swaps(catalog: &mut Catalog, request @ Request { statements, .. }: Request) -> Result<Defined> {
     let is_harmless = |statement: &Statement| is_drop(statement) || statement.tag() == "CREATE TABLE";
     if !statements.iter().all(is_harmless) {
-        return define_if_independent(catalog, statements, stops)
+        return define_if_independent(catalog, request)
             .ok_or_else(|| Condition::SWAP_PENDING.error("another request is replacing views"));
     }
     let has_changed = crate::define(catalog, statements)?;
@@ -126,9 +171,9 @@ fn define_beside_swaps(catalog: &mut Catalog, statements: &[Statement], stops: &
 }
 
 /// Applies or stages the statements, if they and each pending request mean the same whichever comes first.
-fn define_if_independent(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Option<Defined> {
+fn define_if_independent(catalog: &mut Catalog, request @ Request { statements, .. }: Request) -> Option<Defined> {
     let mut after = catalog.clone();
-    let defined = apply_or_stage(&mut after, statements, stops).ok()?;
+    let defined = apply_or_stage(&mut after, request).ok()?;
     let own = after.pending.get(catalog.pending.len());
     let mut changes = own.map_or_else(|| changed(catalog, &after).collect(), |own| own.changed.clone());
     changes.extend(defined.resumed.iter().copied().map(Relation::Table));

@@ -38,8 +38,20 @@ pub enum Directive {
     /// `COPY .. TO STDOUT`, of a query or a `SUBSCRIBE`.
     CopyOut {
         source: Statement,
+        /// The relation, if the statement names one and none of its columns. Generated columns must then be left out.
+        whole: Option<String>,
         format: CopyFormat,
     },
+}
+
+impl Statement {
+    /// The query of these columns, or of all if there are none, of a relation that a directive names.
+    pub fn selecting(columns: &[String], relation: &str) -> Result<Statement> {
+        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
+        let list =
+            if columns.is_empty() { "*".to_owned() } else { columns.iter().map(quoted).collect::<Vec<_>>().join(", ") };
+        Ok(split(&format!("SELECT {list} FROM {}", super::written_name_as_sql(relation)))?.remove(0))
+    }
 }
 
 /// A `SUBSCRIBE` statement.
@@ -125,6 +137,21 @@ pub fn value(parser: &mut Parser) -> Result<String> {
     Ok(text)
 }
 
+/// As [`value`], where any other word than `true` and `false` would be a column or a function.
+fn constant(parser: &mut Parser) -> Result<String> {
+    match parser.peek_tokens() {
+        [Token::Plus | Token::Minus, Token::Number(..)] => value(parser),
+        [Token::Plus | Token::Minus | Token::Word(_), _]
+            if !is_word(Some(parser.peek_token_ref()), &["true", "false"]) =>
+        {
+            expected(parser, "a constant").map_err(|error: Error| {
+                error.hint("Put a text in single quotes. For any other condition, use SUBSCRIBE (SELECT ..).")
+            })
+        }
+        _ => value(parser),
+    }
+}
+
 /// `SUBSCRIBE [TO] {view | (query)} [WHERE column = constant [AND ..]] [WITH (option = number, ..)]`
 fn subscribe(parser: &mut Parser, sql: &str) -> Result<Subscribe> {
     skip(parser, &["to"]);
@@ -141,7 +168,7 @@ fn subscribe(parser: &mut Parser, sql: &str) -> Result<Subscribe> {
         if is_word(Some(parser.peek_token_ref()), &["null"]) {
             return expected(parser, "a constant other than NULL, which nothing equals");
         }
-        subscribe.filters.push((column, value(parser)?));
+        subscribe.filters.push((column, constant(parser)?));
     }
     let mut more = skip(parser, &["with"]) && parser.expect_token(&Token::LParen).map(|_| true)?;
     while more {
@@ -208,10 +235,10 @@ fn copy(parser: &mut Parser, sql: &str) -> Result<Directive> {
         Error::unsupported("COPY with a file or a program")
             .hint("Copy FROM STDIN or TO STDOUT. In psql, \\copy does that with a file of yours.")
     };
-    let source = if parser.consume_token(&Token::LParen) {
+    let (source, whole) = if parser.consume_token(&Token::LParen) {
         let source = source(parser, sql)?;
         parser.expect_token(&Token::RParen)?;
-        source
+        (source, None)
     } else {
         let table = relation_name(&parser.parse_object_name(false)?)?;
         let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false)?;
@@ -220,14 +247,11 @@ fn copy(parser: &mut Parser, sql: &str) -> Result<Directive> {
             skip(parser, &["stdin"]).then_some(()).ok_or_else(no_files)?;
             return Ok(Directive::CopyIn { table, columns, format: copy_format(parser)? });
         }
-        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
-        let list =
-            if columns.is_empty() { "*".to_owned() } else { columns.iter().map(quoted).collect::<Vec<_>>().join(", ") };
-        split(&format!("SELECT {list} FROM {}", super::written_name_as_sql(&table)))?.remove(0)
+        (Statement::selecting(&columns, &table)?, columns.is_empty().then_some(table))
     };
     parser.expect_keyword_is(Keyword::TO)?;
     skip(parser, &["stdout"]).then_some(()).ok_or_else(no_files)?;
-    Ok(Directive::CopyOut { source, format: copy_format(parser)? })
+    Ok(Directive::CopyOut { source, whole, format: copy_format(parser)? })
 }
 
 /// Reads both `WITH (FORMAT csv, HEADER)` and the older `CSV HEADER`.

@@ -276,3 +276,16 @@ fn a_restored_cluster_halts_the_sinks_of_an_older_request_and_no_others() {
     swap(&mut scene.catalog).unwrap();
     assert_eq!(["old", "staged"].map(|name| scene.catalog.sinks.by_name[name].run.is_ok()), [true, false]);
 }
+
+#[test]
+fn failed_move_commits_its_writes() {
+    let mut catalog = Catalog::default();
+    let parse = |sql| parse(sql).unwrap();
+    freshet_sql::define(&mut catalog, &parse("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS TABLE t")).unwrap();
+    catalog.version = catalog.version.next();
+    for has_writes in [false, true] {
+        let (mut after, statements) = (catalog.clone(), parse("ALTER MATERIALIZED VIEW v SET (pool = 'side')"));
+        Defined::of_transaction(&mut after, &statements, &Default::default(), has_writes).unwrap();
+        assert_eq!(after.stages_request(), has_writes);
+    }
+}
