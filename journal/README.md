@@ -744,3 +744,131 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3340](3340-vnodes-move-in-bundles.md) Vnodes move in bundles
 - [3341](3341-a-congested-store.md) A congested store
 - [3350](3350-a-review-of-portions-bundles-and-wider-placements.md) A review of portions, bundles and wider placements
+- [3360](3360-format-4.md) Format 4, and an import from two formats
+- [3361](3361-an-old-backup-was-refused.md) A backup of an earlier format was refused after an interrupted one
+- [3362](3362-a-shortened-log-could-not-be-restored.md) No command opened a store that had lost the end of its log
+- [3363](3363-the-rust-client-took-two-zeros-for-one-row.md) The Rust client took 0.0 and -0.0 for one row
+- [3364](3364-the-promise-check-did-not-start.md) The promise check did not start as its README shows it
+- [3365](3365-a-standby-went-on-from-an-older-copy.md) A standby went on from an older copy of the store
+- [3366](3366-another-cluster-deleted-the-bookmark.md) Another cluster's worker deleted a coordinator's bookmark
+- [3367](3367-up-ended-beside-an-added-worker.md) `freshet up` ended its cluster if a worker had been added by hand
+- [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
+- [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
+- [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
+- [3403](3403-names-are-bound-in-the-catalog-of-the-epoch.md) Names are bound in the catalog of the epoch that is read
+- [3404](3404-an-epoch-says-whether-the-cluster-may-rest-after-it.md) An epoch says whether the cluster may rest after it
+- [3405](3405-a-new-cluster-numbers-its-epochs-from-the-clock.md) A new cluster numbers its epochs from the clock
+- [3406](3406-a-delta-needs-the-same-row-filter.md) A delta needs the same row filter
+- [3407](3407-replicas-that-disagree-stop-their-view.md) Replicas that disagree stop their view
+- [3450](3450-a-stop-dropped-events-that-screens-had-shown.md) A stop dropped events that screens had shown
+- [3451](3451-a-pools-outage-discarded-its-backlogs.md) A pool's outage discarded its sinks' backlogs
+- [3452](3452-one-views-gap-netted-all-views-of-a-sink.md) One view's gap netted all views of a sink
+- [3453](3453-a-sink-netted-epochs-in-silence.md) A sink netted epochs in silence
+- [3454](3454-a-sink-without-a-snapshot-skipped-later-rows.md) A sink without a snapshot skipped later rows
+- [3455](3455-a-sink-switched-views-one-epoch-late.md) A sink switched to a new view one epoch late
+- [3456](3456-a-restore-undid-a-sinks-resume.md) A restore undid a sink's `RESUME`
+- [3457](3457-a-dead-pool-suspended-max-backlog.md) A dead pool suspended `max_backlog`
+- [3458](3458-a-sinks-statement-multiplied-forks.md) A sink's statement multiplied forks
+- [3500](3500-a-sink-proves-whose-rows-it-deletes.md) A sink proves whose rows it deletes
+- [3501](3501-a-rewrite-asks-before-it-deletes.md) A rewrite asks before it deletes
+- [3502](3502-an-appending-sink-vouches-for-no-rows.md) A sink that only added rows vouches for no others
+- [3503](3503-a-sink-notices-a-replaced-table.md) A sink notices a replaced table
+- [3504](3504-a-sink-refuses-unlogged-tables.md) A sink refuses unlogged tables
+- [3505](3505-a-text-key-has-two-spellings.md) A key in a text column has two spellings
+- [3506](3506-a-sink-notices-a-replaced-topic.md) A sink notices a replaced topic
+- [3507](3507-a-rewrite-deletes-only-stale-keys.md) A rewrite deletes only stale keys
+- [3508](3508-a-key-stays-in-its-partition.md) A key stays in its partition
+- [3509](3509-an-avro-key-stays-in-its-partition.md) An Avro key stays in its partition
+- [3510](3510-two-spellings-of-one-destination.md) Two spellings of one destination
+- [3511](3511-parquet-drafts-are-hidden.md) Parquet drafts are hidden
+- [3512](3512-batches-fit-the-topics-limit.md) Batches fit the topic's limit
+- [3513](3513-a-slow-bucket-gets-its-file.md) A slow bucket gets its file
+- [3514](3514-a-sink-that-panics-says-so.md) A sink that panics says so
+- [3515](3515-only-a-gateway-settles-a-batch.md) Only a gateway's own reply settles a batch
+- [3516](3516-a-proxys-500-doubled-a-load.md) A proxy's 500 doubled a named load
+- [3517](3517-a-batch-may-have-an-id.md) A batch may have an id
+- [3518](3518-a-named-load-knows-its-schema.md) A named load knows its table's schema
+- [3519](3519-a-null-partition-is-null.md) A NULL partition is NULL
+- [3520](3520-producers-finish-on-slow-links.md) Producers finish on slow links
+- [3521](3521-a-slow-loop-skips-ahead.md) A slow loop skips ahead
+- [3522](3522-python-sends-nan.md) Python sends NaN
+- [3523](3523-a-receipt-from-a-lost-epoch.md) A receipt from a lost epoch
+- [3524](3524-the-later-run-keeps-the-destination.md) The later run keeps the destination
+- [3525](3525-a-caseless-key-merges-rows.md) A caseless key merges rows
+- [3526](3526-a-hooks-old-rows-stay-old.md) A hook's old rows stay old
+- [3527](3527-no-json-value-ends-a-subscriber.md) No JSON value ends a subscriber
+- [3528](3528-a-browsers-repeat-does-not-run.md) A browser's repeat of a statement does not run
+- [3529](3529-a-wider-type-alters-no-value.md) A wider type alters no value
+- [3530](3530-a-renewed-token-keeps-its-views.md) A renewed token keeps its views
+- [3531](3531-two-first-sinks-take-turns.md) Two first sinks take turns
+- [3550](3550-kafka-keys-were-guessed-one-at-a-time.md) Kafka keys were guessed one at a time
+- [3551](3551-a-foreign-key-deleted-a-row.md) The tombstone of a customer deleted an order
+- [3552](3552-latest-skipped-records.md) `kafka_start = 'latest'` skipped records that were sent after the reply
+- [3553](3553-a-new-table-raced-the-retention.md) A new Kafka table raced its topic's retention
+- [3554](3554-another-protobuf-message-was-read-as-a-row.md) Another Protobuf message was read as a row
+- [3555](3555-an-unavailable-value-became-null.md) Debezium's unavailable value became NULL
+- [3556](3556-a-truncated-source-looked-fresh.md) A truncated source looked fresh
+- [3557](3557-some-schemas-got-decimals-rounded.md) Some schemas got decimals and times rounded
+- [3558](3558-a-source-moved-to-other-data.md) A source could be moved to another registry or database
+- [3559](3559-an-enum-label-stayed-after-a-rollback.md) An enum's label stayed after its renaming was undone
+- [3560](3560-a-pending-detach-stalled-all-tables.md) A pending `DETACH` stalled all tables without a word
+- [3561](3561-waiting-tables-kept-the-whole-log.md) Waiting tables kept all of PostgreSQL's log
+- [3562](3562-a-table-was-accepted-and-never-read.md) A table was accepted although it could never be copied
+- [3563](3563-incomplete-copies-were-read.md) Sinks and snapshots read what had not been copied
+- [3564](3564-include-let-a-foreign-record-erase-a-row.md) `INCLUDE` let a foreign record erase a row
+- [3565](3565-a-wider-tombstone-deleted-another-row.md) A tombstone with a wider key deleted another row
+- [3566](3566-two-publications-split-transactions.md) Two publications at one URL split transactions
+- [3567](3567-a-new-expiry-made-a-large-value-null.md) A new expiry made a large value NULL
+- [3568](3568-a-foreign-object-key-deleted-a-row.md) A foreign key that had the column's name deleted a row
+- [3600](3600-old-name-reads-moved-view.md) A token read a view under a name that it once had
+- [3601](3601-insert-overwrites-hidden-row.md) A token replaced and deleted rows that its policy hid
+- [3602](3602-policy-misses-own-writes.md) A policy's subquery did not see the transaction's own writes
+- [3603](3603-wildcard-reaches-new-view.md) A wildcard reached a new view over a protected relation
+- [3604](3604-commit-outlasts-its-right.md) A new policy did not refuse an open transaction's commit
+- [3605](3605-first-write-takes-no-snapshot.md) A transaction that began with a write lost updates
+- [3606](3606-lost-update-through-view.md) A token that read through a view lost updates
+- [3607](3607-two-updates-both-commit.md) Two transactions that wrote one row both committed
+- [3608](3608-update-revives-expired-row.md) An update brought an expired row back
+- [3609](3609-swap-discards-history.md) A swap or two renames discarded a view's history
+- [3610](3610-added-key-erases-matches.md) `ADD PRIMARY KEY` erased the matches of an as-of join
+- [3611](3611-unchanged-copy-cannot-be-replaced.md) A copy could not be replaced by its own text
+- [3612](3612-ddl-moves-snapshot.md) Any DDL moved a snapshot's views to the newest epoch
+- [3613](3613-snapshot-reads-replaced-plain-view.md) A snapshot read a plain view that had been replaced
+- [3614](3614-fork-breaks-repeatable-read.md) A fork failed most snapshots
+- [3615](3615-default-now-is-after-now.md) A statement had two values of `now()`
+- [3616](3616-own-row-past-its-expiry.md) A transaction saw its own row past its expiry
+- [3617](3617-on-conflict-skips-checks.md) `ON CONFLICT` did not test the proposed row
+- [3618](3618-prepared-select-swaps-columns.md) A prepared query gave values under the wrong names
+- [3619](3619-surplus-parameter-is-ignored.md) A surplus parameter was ignored
+- [3620](3620-cursor-shows-rolled-back-rows.md) A cursor showed rows that were rolled back
+- [3621](3621-revoked-token-gets-403.md) A revoked token got 403
+- [3650](3650-a-series-took-a-missing-columns-frontier.md) A series over a join took the frontier of a missing column
+- [3651](3651-local-days-are-not-in-order.md) Local days are not in order
+- [3652](3652-a-frame-of-days-missed-rows.md) A frame of days missed rows where the clocks change
+- [3653](3653-a-subquerys-difference-went-by-local-days.md) A subquery's difference of times went by local days
+- [3654](3654-an-unequal-bound-dropped-a-pane.md) An unequal bound dropped a whole pane
+- [3655](3655-nullif-moved-a-skipped-time.md) `nullif` moved a time that the clocks skip
+- [3656](3656-a-posix-zone-missed-a-change-at-the-new-year.md) A POSIX zone missed a change at the New Year
+- [3657](3657-a-start-with-wrong-clocks-deleted-retained-rows.md) A start with wrong clocks deleted retained rows
+- [3658](3658-a-future-row-made-a-replay-late.md) A row from the future made a replay late
+- [3659](3659-an-imported-view-kept-its-faults.md) An imported view kept its faults, even when it was replaced
+- [3660](3660-an-imported-alias-became-an-as-of-join.md) An imported alias became an as-of join
+- [3661](3661-a-failing-constant-beside-null-is-left-open.md) SQL leaves a failing constant beside a NULL open
+- [3700](3700-repeated-migration-erases-update.md) A repeated migration erased an update
+- [3701](3701-transaction-with-ddl-passes-new-check.md) A transaction with DDL passed a new check
+- [3702](3702-truncate-before-copy-loses-batch.md) A TRUNCATE before the copy lost a batch
+- [3703](3703-truncating-transaction-archives-empty-view.md) A truncating transaction saved an empty view
+- [3704](3704-reordered-plain-view-leaves-readers-wrong.md) A reordered plain view left its readers wrong
+- [3705](3705-failed-move-commits-its-writes.md) A failed move committed its transaction's writes
+- [3706](3706-reply-names-later-epoch-than-its-rows.md) A reply named a later epoch than its rows
+- [3707](3707-failing-last-query-leaves-writes.md) A failing last query left the request's writes
+- [3708](3708-resumed-subscribe-follows-namesake.md) A resumed SUBSCRIBE followed a namesake
+- [3709](3709-history-ignores-own-transaction.md) A history ignored its own transaction
+- [3710](3710-new-history-beside-replacement-panics.md) A new history beside a replacement made workers panic
+- [3711](3711-swap-with-drop-ends-subscriptions.md) A swap with a drop ended subscriptions
+- [3712](3712-failed-query-keeps-its-set.md) A failed query kept its SET
+- [3713](3713-late-isolation-level-loses-update.md) A late isolation level lost an update
+- [3714](3714-subscribe-takes-column-for-text.md) SUBSCRIBE took a column for a text
+- [3715](3715-copy-out-has-generated-column.md) COPY TO had the generated columns
+- [3716](3716-token-named-dots-cannot-be-revoked.md) A token named with dots could not be revoked
+- [3717](3717-sql-file-with-byte-order-mark-fails.md) A file with a byte order mark was a syntax error

@@ -29,8 +29,9 @@ class Case:
 
     def groups(self) -> set[str]:
         """The names by which the command line can ask for it."""
-        is_in_ci = self.mark == "ci" or not self.mark and (self.is_open or self.kind in ("stops", "loss", "wrong", "security"))
-        return {str(self), self.file, self.kind, "ci" if is_in_ci else "rest", "open" if self.is_open else "mended"}
+        is_guarded = self.mark == "ci" or self.kind in ("stops", "loss", "wrong", "security")
+        part = "rest" if self.mark == "apart" else "open" if self.is_open else "ci" if is_guarded else "rest"
+        return {str(self), self.file, self.kind, part}
 
 
 def known_issues() -> set[str]:
@@ -63,7 +64,7 @@ def play(case: Case, binary: str) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("wanted", nargs="*", metavar="ci | rest | open | mended | CLASS | FILE | FILE.CASE", help="default: all")
+    parser.add_argument("wanted", nargs="*", metavar="ci | open | rest | CLASS | FILE | FILE.CASE", help="default: all")
     parser.add_argument("--bin", required=True, help="the freshet binary")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="cases at once")
     options, cases = parser.parse_args(), listed()
