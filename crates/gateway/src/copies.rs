@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Copies, Declared, Plan};
+use freshet_plan::{Catalog, Copies, Declared, Expr, Plan, SinkStart};
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 
@@ -15,8 +15,24 @@ use crate::sql::columns_read;
 use crate::{Error, Kind, Result};
 
 /// The first epoch at which all that a plan reads has been copied, directly or through views. Fails if something has not.
-pub(crate) fn complete_from(version: &Version, plan: &Plan) -> Result<Epoch> {
-    Ok(match complete_since(&version.catalog, plan)? {
+/// What the reader's `row_filter` reads of a table counts too.
+pub(crate) fn complete_from(
+    version: &Version,
+    plan: &Plan,
+    row_filter: impl Fn(Source) -> Option<Expr>,
+) -> Result<Epoch> {
+    let catalog = &version.catalog;
+    let mut newest = complete_since(catalog, plan)?;
+    let read = if catalog.copies.columns.is_empty() { BTreeMap::new() } else { columns_read(plan) };
+    for source in read.into_keys() {
+        if let Source::Table(id) = source
+            && catalog.copies.columns.contains_key(&id)
+            && let Some(filter) = row_filter(source)
+        {
+            newest = newest.max(copied_since(catalog, id, filter.columns())?);
+        }
+    }
+    Ok(match newest {
         CatalogVersion(0) => Epoch(0),
         since => version.epoch_of(since),
     })
@@ -29,18 +45,23 @@ pub(crate) fn complete_since<'a>(catalog: &'a Catalog, plan: &'a Plan) -> Result
     while let Some(plan) = unvisited.pop() {
         for (source, read) in columns_read(plan) {
             match source {
-                Source::Table(id) if let Some(columns) = catalog.copies.columns.get(&id) => {
-                    let table = &catalog.tables[&id].name;
-                    let first = columns.iter().flatten().min().ok_or_else(|| incomplete("the first copy", table))?;
-                    newest = newest.max(*first);
-                    for since in read.into_iter().map(|at| columns.get(at).copied().flatten()) {
-                        newest = newest.max(since.ok_or_else(|| incomplete("the copy of a column", table))?);
-                    }
+                Source::Table(id) if catalog.copies.columns.contains_key(&id) => {
+                    newest = newest.max(copied_since(catalog, id, read)?);
                 }
                 Source::View(id) if seen.insert(id) => unvisited.extend(plan_of(catalog, id)),
                 _ => {}
             }
         }
+    }
+    Ok(newest)
+}
+
+/// Since when a followed table has had its rows, and its source's values in the columns that are `read`.
+fn copied_since(catalog: &Catalog, id: TableId, read: BTreeSet<usize>) -> Result<CatalogVersion> {
+    let (table, columns) = (&catalog.tables[&id].name, &catalog.copies.columns[&id]);
+    let mut newest = *columns.iter().flatten().min().ok_or_else(|| incomplete("the first copy", table))?;
+    for since in read.into_iter().map(|at| columns.get(at).copied().flatten()) {
+        newest = newest.max(since.ok_or_else(|| incomplete("the copy of a column", table))?);
     }
     Ok(newest)
 }
@@ -72,8 +93,28 @@ pub(crate) fn note_copies(old: &Catalog, new: &mut Catalog) {
     };
     let followed = new.sources.keys().copied().filter(|id| new.followed(*id).is_some());
     new.copies = Copies { columns: BTreeMap::from_iter(followed.map(of_table)), awaited_by: BTreeSet::new() };
-    let awaits = |view: &ViewId| plan_of(new, *view).is_some_and(|plan| complete_since(new, plan).is_err());
-    new.copies.awaited_by = new.sinks.followed().map(|(_, followed)| followed.view).filter(awaits).collect();
+    new.copies.awaited_by = views_awaiting_copies(new);
+}
+
+/// What [`Copies::awaited_by`] must be, given the rest of the catalog.
+pub fn views_awaiting_copies(catalog: &Catalog) -> BTreeSet<ViewId> {
+    let awaits = |view: &ViewId| plan_of(catalog, *view).is_some_and(|plan| complete_since(catalog, plan).is_err());
+    catalog.sinks.followed().map(|(_, followed)| followed.view).filter(awaits).collect()
+}
+
+/// Refuses a sink that would begin without a snapshot while its view awaits a copy. It would owe the changes from now on, and
+/// those can't be told from the rows that the copy brings.
+pub(crate) fn check_new_sinks(old: &Catalog, new: &Catalog) -> Result<()> {
+    for (run, followed) in new.sinks.followed().filter(|(_, it)| new.copies.awaited_by.contains(&it.view)) {
+        if run.start == SinkStart::Now
+            && old.sinks.followed().all(|(earlier, _)| earlier.number != run.number)
+            && let Some(plan) = plan_of(new, followed.view)
+        {
+            let hint = "A sink without a snapshot can begin only once its view can be read. Create it in a request of its own, after the copy.";
+            complete_since(new, plan).map_err(|error| error.hint(hint))?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether the stored values of a column are known to sort by its new labels as they did in PostgreSQL.

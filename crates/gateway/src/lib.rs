@@ -37,6 +37,7 @@ use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
 pub use access::{Grant, JwtOptions};
+pub use copies::views_awaiting_copies;
 pub use error::{Error, Kind, Result};
 pub use freshet_sharing::TEAMS_FROM_WORKERS;
 pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, pack};

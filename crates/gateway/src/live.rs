@@ -10,7 +10,7 @@ use freshet_delivery::{
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
-use freshet_plan::{Catalog, Members, Op, Plan, Relation, SearchPath, ZoneName};
+use freshet_plan::{Catalog, Expr, Members, Op, Plan, Relation, SearchPath, ZoneName};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_sql::{LiveSelect, Parameter, Statement};
@@ -106,8 +106,8 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
 
 impl Subscriber {
     /// Fails for as long as the plan reads something that has yet to be copied. Clients try again by themselves.
-    fn check_copied(&self, version: &Version, plan: &Plan) -> Result<()> {
-        let copied = crate::copies::complete_from(version, plan);
+    fn check_copied(&self, version: &Version, plan: &Plan, row_filter: Option<&Expr>) -> Result<()> {
+        let copied = crate::copies::complete_from(version, plan, |_| row_filter.cloned());
         let copied = copied.map_err(|error| Error { kind: Kind::Unavailable, ..error })?;
         self.complete_from.fetch_max(copied.0, Relaxed);
         Ok(())
@@ -144,7 +144,7 @@ impl Planner for Subscriber {
                 self.grant.may_read_relation(&version.catalog, Relation::View(*id))?;
             }
             for view in views.iter().filter_map(|(_, id)| whole_view(&version.catalog, *id)) {
-                self.check_copied(&version, &view.plan)?;
+                self.check_copied(&version, &view.plan, None)?;
             }
             let is_filtered =
                 |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
@@ -204,7 +204,7 @@ impl Planner for Subscriber {
             };
             let plans = running.compute(plan_all).await?;
             for live in plans.as_deref().unwrap_or_default().iter().flatten() {
-                self.check_copied(&planned_in, &live.definition.plan)?;
+                self.check_copied(&planned_in, &live.definition.plan, live.definition.row_filter.as_ref())?;
             }
             Ok(plans)
         };

@@ -23,6 +23,7 @@ pub fn note_copies(mut catalog: Catalog, marks: &Marks) -> Catalog {
         let columns = (0..table.columns.len()).map(|at| since(table.spelled_by(at).unwrap_or(at))).collect();
         catalog.copies.columns.insert(id, columns);
     }
+    catalog.copies.awaited_by = freshet_gateway::views_awaiting_copies(&catalog);
     catalog
 }
 
@@ -34,7 +35,8 @@ mod tests {
     fn only_what_was_copied_can_be_read_after_an_import() {
         let sql =
             "CREATE TABLE t (id INT PRIMARY KEY) WITH (postgres_url = 'postgresql://u@h/d', postgres_table = 't');
-            ALTER TABLE t ADD a INT; ALTER TABLE t ADD b INT";
+            ALTER TABLE t ADD a INT; ALTER TABLE t ADD b INT; CREATE MATERIALIZED VIEW v AS SELECT a FROM t;
+            CREATE SINK s FROM v WITH (webhook_url = 'https://h/')";
         let mut catalog = Catalog::default();
         freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
         let id = *catalog.tables.keys().next().unwrap();
@@ -42,6 +44,7 @@ mod tests {
         for (mark, copied) in [(0, 0), (0x1_0000, 1), (0xab_0002, 2), (0xab_0003, 3)] {
             let imported = note_copies(catalog.clone(), &[(name.as_str().into(), (mark, Epoch(1)))].into());
             assert_eq!(imported.copies.columns[&id].iter().flatten().count(), copied);
+            assert_eq!(imported.copies.awaited_by.len(), usize::from(copied < 2));
         }
     }
 }

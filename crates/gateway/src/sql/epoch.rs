@@ -18,7 +18,7 @@ use super::Running;
 use super::select::{patiently, stored_sources};
 use super::write::tables_behind;
 use crate::rest::reads_now;
-use crate::{Error, Gateway, Kind, Result, copies};
+use crate::{Error, Gateway, Grant, Kind, Result, copies};
 
 /// A query that has waited this long for the last statement asks the leader whether that wrote anything which it reads.
 const UNQUESTIONED_WAIT: Duration = Duration::from_millis(200);
@@ -41,12 +41,13 @@ impl Gateway {
     pub(super) async fn reading<'a>(
         &'a self,
         bound: &'a Version,
-        plans: &[&Plan],
+        (plans, grant): (&[&Plan], &Grant),
         least: Epoch,
     ) -> Result<Reading<'a>> {
         let mut complete_from = Epoch(0);
         for plan in plans {
-            complete_from = complete_from.max(copies::complete_from(bound, plan)?);
+            complete_from =
+                complete_from.max(copies::complete_from(bound, plan, |it| grant.row_filter(&bound.catalog, it))?);
         }
         let sources = Vec::from_iter(plans.iter().flat_map(|it| stored_sources(it, bound)).map(|(source, _)| source));
         let is_read = |failure: &Failure| sources.iter().any(|source| source.changes_id() == Some(failure.view));

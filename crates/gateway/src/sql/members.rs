@@ -31,7 +31,7 @@ impl Running {
     ) -> Result<Rows> {
         let overlays = split_overlays(&mut query);
         let plans = Vec::from_iter(subqueries.iter().map(|subquery| &subquery.plan).chain([&query.0.plan]));
-        let mut reading = self.gateway().reading(version, &plans, min_epoch).await?;
+        let mut reading = self.gateway().reading(version, (&plans, self.grant()), min_epoch).await?;
         reading.needs_time |= moment.is_some();
         for _ in 0..ATTEMPTS_MAX {
             let (pinned, least) = (pinned.take(), reading.least);

@@ -309,7 +309,8 @@ impl Session {
         let mut lookup = query.lookup.clone();
         lookup.conditions.extend(parts.conditions(columns, parameters)?);
         let find = async {
-            let at = gateway.reading(version, &[full], self.min_epoch).await.ok()?.epoch(None).await.ok()?;
+            let at =
+                gateway.reading(version, (&[full], &self.grant), self.min_epoch).await.ok()?.epoch(None).await.ok()?;
             // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
             if at.catalog.version > catalog.version {
                 return None;

@@ -151,7 +151,7 @@ impl Running {
         let inputs = self.inputs(version, &select.plan, &sources, moment);
         let inputs = self.with_sieves(inputs, &select, &overlays).await?;
         let query = if overlays.is_empty() { self.prepare_lookup(version, &select, &inputs).await? } else { None };
-        let mut reading = gateway.reading(version, &[&select.plan], min_epoch).await?;
+        let mut reading = gateway.reading(version, (&[&select.plan], self.grant()), min_epoch).await?;
         reading.needs_time |= moment.is_some();
         loop {
             let routes = &reading.routes;

@@ -52,14 +52,32 @@ async fn sink_sends_rows_of_incomplete_copy() {
     };
     client.sql(&(postgres.follow("paid", ID_AND_PRICE) + &unpaid("replaced"))).await.unwrap();
     client.sql(&(unpaid("fresh") + &sink(&postgres, "fresh", ""))).await.unwrap();
-    let later = "CREATE MATERIALIZED VIEW later AS SELECT id FROM paid;".to_owned();
-    client.sql(&(later + &sink(&postgres, "later", ", snapshot = false"))).await.unwrap();
     let_sinks_send(&postgres, &cluster).await;
 
     postgres.sql("UPDATE paid SET price = 5");
     until_rows(&cluster, "TABLE fresh", json!([[2]])).await;
     postgres.sql("INSERT INTO t VALUES (3); INSERT INTO paid VALUES (4)");
     assert_eq!(["replaced", "fresh"].map(|view| sent_up_to(&postgres, view, 3)), ["{2,3}"; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sink_skips_writes_during_copy() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_PRICE}); INSERT INTO t VALUES (1, 'NaN')"));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let client = cluster.client();
+    let view = postgres.follow("t", ID_AND_PRICE) + "CREATE MATERIALIZED VIEW later AS SELECT id FROM t;";
+    let create = sink(&postgres, "later", ", snapshot = false");
+    let together = client.sql(&format!("{view}{create}")).await.unwrap_err();
+    client.sql(&view).await.unwrap();
+    for refusal in [together, client.sql(&create).await.unwrap_err()] {
+        assert!(refusal.to_string().contains("is not complete"), "{refusal}");
+    }
+
+    postgres.sql("UPDATE t SET price = 5");
+    until_rows(&cluster, "TABLE later", json!([[1]])).await;
+    client.sql(&create).await.unwrap();
+    postgres.sql("INSERT INTO t VALUES (4)");
     assert_eq!(sent_up_to(&postgres, "later", 4), "{4}");
 }
 
@@ -88,6 +106,29 @@ async fn sink_and_snapshot_read_uncopied_column_as_null() {
     let complaint = String::from_utf8(psql.wait_with_output().await.unwrap().stderr).unwrap();
     assert!(complaint.contains("40001"), "{complaint}");
     assert_eq!(sent_up_to(&postgres, "free", 2), "{2}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn policy_reads_uncopied_column() {
+    let create = format!("CREATE TABLE t ({ID_AND_PRICE}); INSERT INTO t VALUES (1, 'NaN'), (2, NULL)");
+    let (postgres, _directory, cluster) = following(&create, "id INT PRIMARY KEY").await;
+    let client = cluster.client();
+    client.sql("ALTER TABLE t ENABLE ROW LEVEL SECURITY").await.unwrap();
+    let token = Token { name: "reader".into(), subscribe: vec!["t".into()], ..Token::default() };
+    let token = client.create_token(&token).await.unwrap();
+    let reader = Client::new(client.gateways(), Some(token.clone())).unwrap();
+    client.sql("ALTER TABLE t ADD price NUMERIC; CREATE POLICY free ON t USING (price IS NULL)").await.unwrap();
+    for query in ["SELECT id FROM t", "SELECT count(*) FROM t", "SELECT id FROM t WHERE id = 1"] {
+        let refusal = reader.sql(query).await.unwrap_err();
+        assert!(refusal.to_string().contains("is not complete"), "{refusal}");
+    }
+    let url = client.gateways()[0].join("v1/fetch?query.q=SELECT+id+FROM+t").unwrap();
+    let live = reqwest::Client::new().get(url).bearer_auth(token).send().await.unwrap().text().await.unwrap();
+    assert!(live.contains("copy_incomplete"), "{live}");
+
+    postgres.sql("UPDATE t SET price = 5 WHERE id = 1");
+    until_rows(&cluster, "SELECT id FROM t WHERE price = 5", json!([[1]])).await;
+    assert_eq!(json!(reader.sql("SELECT id FROM t").await.unwrap().rows), json!([[2]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
