@@ -19,6 +19,7 @@ mod read;
 mod rewrite;
 #[cfg(test)]
 mod samples;
+mod topics;
 mod tree;
 mod upgrade;
 

@@ -13,6 +13,7 @@ use object_store::memory::InMemory;
 use crate::copies::{Marks, note_copies};
 use crate::earlier::{OldBlock, OldLedger};
 use crate::read::READS_MAX;
+use crate::topics::note_topics;
 use crate::tree::Tree;
 use crate::{ImportError, convert};
 
@@ -31,7 +32,8 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
         }
         None => Default::default(),
     };
-    let ledger = convert::ledger(&old.into_format_3(&newest)?)?;
+    let mut ledger = convert::ledger(&old.into_format_3(&newest)?)?;
+    note_topics(&mut ledger.producers);
     let (mut ledger, marks) = (Tree::of(&ledger), ledger.producers);
     let mut extents = BTreeSet::<Extent>::new();
     ledger.replace("Extent", |extent| {

@@ -33,24 +33,39 @@ const WIDER: &str = "it is a tombstone whose key has more fields than the table'
     table the topic's whole key";
 const UNTESTED: &str = "it is a tombstone whose key does not name its column, and the topic has had no row to show that its \
     keys are the table's";
+/// A record with this error is not refused. Its table waits instead.
+pub(super) const UNTOLD: &str = "the table is from an earlier release, and the topic's rows do not show which row a \
+    record's key means; if the topic's keys are the table's, name their format with ALTER TABLE .. SET (kafka_key_format = ..)";
+/// The bit of the mark that `freshet-import` sets.
+const IMPORTED: u64 = 1 << 16;
 
 /// What a topic's rows have shown of its keys. It only ever grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct KeyEvidence {
     /// A bit for each [`KeyFormat`], and [`NAMES`].
     ruled_out: u8,
-    has_rows: bool,
+    pub has_rows: bool,
+    /// Whether an earlier release has read records, and kept no evidence of them.
+    is_imported: bool,
 }
 
 impl KeyEvidence {
     /// Evidence counts only for the declaration that it was gathered under.
     pub fn from_mark(mark: u64, declared: Option<KeyFormat>) -> KeyEvidence {
-        let evidence = KeyEvidence { ruled_out: mark as u8, has_rows: mark >> 8 & 1 == 1 };
-        if evidence.to_mark(declared) == mark { evidence } else { KeyEvidence::default() }
+        let none = KeyEvidence { is_imported: mark & IMPORTED != 0, ..KeyEvidence::default() };
+        let evidence = KeyEvidence { ruled_out: mark as u8, has_rows: mark >> 8 & 1 == 1, ..none };
+        if evidence.to_mark(declared) == mark { evidence } else { none }
     }
 
     pub fn to_mark(self, declared: Option<KeyFormat>) -> u64 {
-        declared.map_or(0, |format| format as u64 + 1) << 9 | u64::from(self.has_rows) << 8 | u64::from(self.ruled_out)
+        let declared = declared.map_or(0, |format| format as u64 + 1);
+        let imported = if self.is_imported { IMPORTED } else { 0 };
+        imported | declared << 9 | u64::from(self.has_rows) << 8 | u64::from(self.ruled_out)
+    }
+
+    /// Whether records that an earlier release has applied must be read again, for what they show.
+    pub fn needs_earlier_records(self, table: &Table, source: &KafkaSource) -> bool {
+        self.is_imported && !self.has_rows && source.key_format.is_none() && only_key_column(table, source).is_some()
     }
 
     pub fn add(&mut self, other: KeyEvidence) {
@@ -117,7 +132,18 @@ impl<'a> Translator<'a> {
         if fields.is_some_and(|json| self.debezium.is_wider_key(&json)) {
             return Err(WIDER.to_owned());
         }
-        if key.is_bare() && !self.evidence.has_rows { Err(UNTESTED.to_owned()) } else { Ok(key) }
+        let is_vouched_for = self.evidence.is_imported && self.source.key_format.is_some();
+        if key.is_bare() && !self.evidence.has_rows && !is_vouched_for {
+            return Err(self.in_doubt(UNTESTED.to_owned()));
+        }
+        Ok(key)
+    }
+
+    /// The error for a key of which the rows have not told enough. An imported table used to apply such records, so it must
+    /// not begin to lose them.
+    fn in_doubt(&self, why: String) -> String {
+        let may_be_told = self.evidence.is_imported && !self.evidence.are_foreign(self.source);
+        if may_be_told { UNTOLD.to_owned() } else { why }
     }
 
     /// Learns from a row that has its own key. Gives any other its record's key, as ksqlDB and Kafka Streams expect.
@@ -207,9 +233,8 @@ impl<'a> Translator<'a> {
             if json != other && self.decoded_key(json, Operation::Delete) != self.decoded_key(other, Operation::Delete)
             {
                 let [first, other] = [first, format].map(|format| KeyFormat::NAMES[format as usize]);
-                return Err(format!(
-                    "its key's format may be '{first}' or '{other}'; give the table a kafka_key_format"
-                ));
+                let why = format!("its key's format may be '{first}' or '{other}'; give the table a kafka_key_format");
+                return Err(self.in_doubt(why));
             }
         }
         key.and_then(|key| {
@@ -230,7 +255,19 @@ impl<'a> Translator<'a> {
         {
             formats = vec![KeyFormat::Json];
         }
+        if [KeyFormat::Json, KeyFormat::Text].iter().all(|it| formats.contains(it)) && self.is_quoted_value(bytes) {
+            formats.retain(|format| *format != KeyFormat::Text);
+        }
         formats
+    }
+
+    /// Whether a key is a JSON string, for a type such as `uuid` whose text never has quotes around it.
+    fn is_quoted_value(&mut self, bytes: &[u8]) -> bool {
+        let is_text = self.table.key.iter().flatten().any(|at| self.table.columns[*at].ty == Type::Text);
+        let mut is_value_in = |format| {
+            self.key_in(format, bytes).is_ok_and(|key| self.decoded_key(&key.json, Operation::Delete).is_some())
+        };
+        !is_text && bytes.starts_with(b"\"") && is_value_in(KeyFormat::Json) && !is_value_in(KeyFormat::Text)
     }
 
     fn fits(&self, format: KeyFormat, bytes: &[u8]) -> bool {

@@ -15,6 +15,7 @@ mod avro;
 mod buffer;
 mod compaction;
 mod debezium;
+mod earlier;
 mod feed;
 mod fields;
 mod included;

@@ -21,7 +21,7 @@ use super::buffer::{Buffer, Diverged};
 use super::compaction::Absence;
 use super::debezium::TRUNCATED;
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
-use super::keys::KeyEvidence;
+use super::keys::{KeyEvidence, UNTOLD};
 use super::position::Progress;
 use super::records::{Stretch, chunks, event_times};
 use super::rejections::{Rejected, RejectionLog};
@@ -46,6 +46,7 @@ struct Encoded {
     evidence: KeyEvidence,
     rejected: Rejected,
     has_truncation: bool,
+    has_untold_key: bool,
 }
 
 /// Why a reader ends.
@@ -73,6 +74,8 @@ pub(super) struct Reader {
     has_unusual_keys: bool,
     /// What the records that were decoded have shown of the topic's keys.
     evidence: KeyEvidence,
+    /// Whether the table waits to be told what a key means.
+    has_untold_key: bool,
     /// Whether the table keeps rows that its source has truncated.
     has_truncated_rows: bool,
     /// The partitions that the last survey found unreadable, and why.
@@ -110,6 +113,7 @@ impl Reader {
             records_max: BATCH_RECORDS_MAX,
             has_unusual_keys,
             evidence,
+            has_untold_key: false,
             has_truncated_rows,
             unread: BTreeMap::new(),
             has_unreachable: false,
@@ -172,9 +176,15 @@ impl Reader {
         self.record(&news.collect::<Vec<_>>()).await?;
         self.has_unreachable = findings.iter().any(|(_, finding)| matches!(finding, Finding::Unreachable(_)));
         self.unread.clear();
+        let must_learn = self.evidence.needs_earlier_records(&self.feed.topic.table, &self.feed.topic.source);
         for (partition, finding) in findings {
             match finding {
-                Finding::Readable { position, .. } => self.buffer.add(partition, position),
+                Finding::Readable { position, .. } => {
+                    if must_learn {
+                        self.feed.learn_before(partition, position.offset, &mut self.evidence).await?;
+                    }
+                    self.buffer.add(partition, position);
+                }
                 Finding::Truncated(offset) => _ = self.unread.insert(partition, truncation(offset)),
                 Finding::Broken(why) | Finding::Unreachable(why) => _ = self.unread.insert(partition, why),
             }
@@ -192,6 +202,7 @@ impl Reader {
             problems.extend(self.buffer.awaited().first().map(|partition| format!("partition {partition}: {why}")));
         }
         problems.extend(self.refusal.clone().filter(|(since, _)| since.elapsed() > QUIET_MAX).map(|(_, why)| why));
+        problems.extend(self.has_untold_key.then(|| UNTOLD.to_owned()));
         let topic @ Topic { table, source, .. } = &self.feed.topic;
         let stale =
             |why| format!("table \"{}\" may have rows that topic \"{}\" has deleted: {why}", table.name, source.topic);
@@ -338,12 +349,18 @@ impl Reader {
     /// given up, and the next cut is smaller.
     async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<(Upload, Rejected)>, String> {
         // A row says what the keys of all partitions mean, so the cut is read again until it has nothing new to tell.
-        let Encoded { mut writes, mut keys, mut rejected, has_truncation, .. } = loop {
+        let Encoded { mut writes, mut keys, mut rejected, has_truncation, has_untold_key, .. } = loop {
             let Some(encoded) = self.encode(cut, Arc::default()).await? else { return Ok(None) };
             if std::mem::replace(&mut self.evidence, encoded.evidence) == encoded.evidence {
                 break encoded;
             }
         };
+        self.has_untold_key = has_untold_key;
+        if has_untold_key {
+            // The next cut may have a row that tells.
+            sleep(RETRY_PAUSE).await;
+            return Ok(None);
+        }
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
         if !self.has_unusual_keys {
             let updated: HashSet<_> = keys.iter().filter(|it| it.kept() != 0).map(|it| it.key.clone()).collect();
@@ -404,6 +421,7 @@ impl Reader {
                 encoded.keys.extend(chunk.keys);
                 encoded.evidence = chunk.evidence;
                 encoded.has_truncation |= chunk.has_truncation;
+                encoded.has_untold_key |= chunk.has_untold_key;
             }
             Some(encoded)
         };
@@ -412,7 +430,7 @@ impl Reader {
         packed.sort_unstable_by_key(|(partition, _)| *partition);
         let mut whole = Encoded { evidence: self.evidence, ..Encoded::default() };
         for (_, part) in packed {
-            let Some(Encoded { writes, keys, evidence, rejected, has_truncation }) = part else {
+            let Some(Encoded { writes, keys, evidence, rejected, has_truncation, has_untold_key }) = part else {
                 self.records_max = records / 2;
                 return Ok(None);
             };
@@ -421,6 +439,7 @@ impl Reader {
             whole.evidence.add(evidence);
             whole.rejected.add(rejected);
             whole.has_truncation |= has_truncation;
+            whole.has_untold_key |= has_untold_key;
         }
         Ok(Some(whole))
     }

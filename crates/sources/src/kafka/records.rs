@@ -18,7 +18,7 @@ use freshet_protocol::work::Operation;
 
 use super::avro::Schemas;
 use super::debezium::TRUNCATED;
-use super::keys::KeyEvidence;
+use super::keys::{KeyEvidence, UNTOLD};
 use super::stored::{Conflicts, KeyWrite, present};
 use super::translate::{Line, Translator};
 use crate::shortened;
@@ -46,6 +46,8 @@ pub(super) struct Chunk<'a> {
     pub evidence: KeyEvidence,
     /// Whether one of the errors is Debezium's event for a truncation.
     pub has_truncation: bool,
+    /// Whether one of the errors is [`UNTOLD`], so that nothing of the chunk may be applied.
+    pub has_untold_key: bool,
 }
 
 /// Consecutive records of a partition.
@@ -78,7 +80,7 @@ pub(super) fn chunks<'a>(
     let mut translator = Translator::new(table, source, schemas);
     (translator.now, translator.evidence) = (rest.now, rest.evidence);
     // An imported table has rows, but no evidence from them.
-    if let Some(row) = rest.last_row.filter(|_| rest.evidence == KeyEvidence::default()) {
+    if let Some(row) = rest.last_row.filter(|_| !rest.evidence.has_rows) {
         _ = translator.line(row);
     }
     std::iter::from_fn(move || {
@@ -166,6 +168,7 @@ fn first_chunk<'a>(
         let before = before.filter(|it| it.value.is_some() && it.key == record.key && it.offset + 1 == record.offset);
         !before.is_some_and(|before| matches!(translator.line(before), Ok((Operation::Delete, _)) | Err(_)))
     });
+    let has_untold_key = refused.iter().any(|(_, why)| why.ends_with(UNTOLD));
     let errors = refused.into_iter().map(|(record, why)| error_row(partition, record, why)).collect();
     Chunk {
         records: &records[..count],
@@ -174,6 +177,7 @@ fn first_chunk<'a>(
         keys,
         evidence: translator.evidence,
         has_truncation,
+        has_untold_key,
     }
 }
 

@@ -77,6 +77,38 @@ fn a_declared_format_settles_what_the_rows_leave_open() {
     }
 }
 
+#[test]
+fn json_uuid_keys_are_refused() {
+    for (ty, id) in
+        [("uuid", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"), ("numeric", "1.5"), ("date", "2027-01-02"), ("int", "123")]
+    {
+        let (fed, key) = (Fed::new(&format!("id {ty} PRIMARY KEY, n INT"), ""), json!(id).to_string());
+        let found = fed.records(&[(key.as_str(), Some(r#"{"n": 1}"#)), (&key, None)]);
+        check(found, &[&format!("+ {id}, 1"), &format!("- {id}, NULL")]);
+    }
+    // The first is also an integer's four bytes, and the second may be a text that is too long.
+    for ty in ["int", "varchar(2)"] {
+        let fed = Fed::new(&format!("id {ty} PRIMARY KEY, n INT"), "");
+        check(fed.records(&[(r#""12""#, Some(r#"{"n": 1}"#))]), &["! kafka_key_format"]);
+    }
+}
+
+#[test]
+fn an_imported_table_waits_for_a_key_that_a_new_one_refuses() {
+    let (waits, text) = (&*format!("! {UNTOLD}"), ", kafka_key_format = 'text'");
+    let (keyless, tombstone) = (("1234", Some(r#"{"n": 1}"#)), ("7", None));
+    for (option, records, expected) in [
+        ("", &[keyless, tombstone], [waits, waits]),
+        (text, &[tombstone, keyless], ["- 7, NULL", "+ 1234, 1"]),
+        ("", &[("7", Some(r#"{"id": 7}"#)), ("1234", None)], ["+ 7, NULL", "- 1234, NULL"]),
+        ("", &[("7", Some(r#"{"id": 8}"#)), tombstone], ["+ 8, NULL", "! not the table's"]),
+    ] {
+        let mut mark = IMPORTED;
+        check(Fed::new("id INT PRIMARY KEY, n INT", option).records_after(&mut mark, records), &expected);
+        assert_ne!(mark & IMPORTED, 0);
+    }
+}
+
 /// A key's type, the name of its format, whether it needs a registry, and how it writes a key that prints as this text.
 type Form = (&'static str, &'static str, Option<bool>, fn(&str) -> Vec<u8>);
 
