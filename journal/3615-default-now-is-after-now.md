@@ -11,3 +11,5 @@
 **Cost.** The constant may be up to an epoch older than before. If no epoch has been sealed for 2 s, it is 2 s behind the clock, so that a stall backdates no row by more.
 
 **Tests.** `default_now_is_after_now`, alone and at both levels.
+
+That constant lost rows, and 3622 replaced it with the clock.

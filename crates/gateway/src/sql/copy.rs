@@ -65,9 +65,9 @@ impl Session {
         check_target(catalog, id, operation)?;
         let table = &catalog.tables[&id];
         let columns = named_columns(table, columns)?;
-        let (epoch, now) = self.begin_write(&running, &schema).await?;
+        let now = self.begin_write(&running, &schema).await?;
         drop(running);
-        self.note_time_of_defaults(table, epoch);
+        self.note_time_of_defaults(table, now);
         let omitted = table
             .live_columns()
             .filter(|(at, column)| table.key.is_some() && !columns.contains(column) && !table.is_generated(*at));

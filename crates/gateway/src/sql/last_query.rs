@@ -45,7 +45,7 @@ impl Session {
             let table = &catalog.tables[&id];
             ((&table.columns, &table.key) == (&own.columns, &own.key)).then_some((id, writes))
         }));
-        let overlays = Overlay::all(&select.plan, catalog, catalog, &written, self.present().1);
+        let overlays = Overlay::all(&select.plan, catalog, catalog, &written, self.present());
         // A view's team may have skipped the epoch.
         let reads_view = sources(&select.plan).iter().any(|(source, _)| matches!(source, Source::View(_)));
         let pinned = self.sealed_at(epoch).filter(|at| !reads_view && at.catalog.version == catalog.version);

@@ -104,6 +104,8 @@ pub struct Session {
     /// Whose share of the ingest buffer its writes take.
     client: String,
     min_epoch: Epoch,
+    /// The last `now()` that its defaults have read from the clock, until an epoch is known to be as late.
+    time_of_defaults: Option<freshet_protocol::Timestamp>,
     grant: Grant,
     /// What `SET` has done.
     pub settings: Settings,
@@ -154,6 +156,7 @@ impl Gateway {
             is_in_doubt: false,
             writer: rand::random(),
             kept: None,
+            time_of_defaults: None,
         }
     }
 }
@@ -352,7 +355,7 @@ impl Session {
             Ok((command, named))
         };
         self.transaction.check_unaltered(&version.catalog)?;
-        let (epoch_of_now, now) = match tag {
+        let now = match tag {
             "INSERT" | "UPDATE" | "DELETE" => self.begin_write(running, schema).await?,
             _ => Default::default(),
         };
@@ -360,6 +363,7 @@ impl Session {
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             self.check_readable(schema, plan).await?;
             self.check_plain_views(schema, named)?;
+            self.pass_time_of_defaults(plan).await;
         }
         let rows = match command {
             Command::Select(select) => {
@@ -377,7 +381,7 @@ impl Session {
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
                 refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
-                self.note_time_of_defaults(&schema.catalog().tables[&write.table], epoch_of_now);
+                self.note_time_of_defaults(&schema.catalog().tables[&write.table], now);
                 if !self.is_alone() {
                     return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
                 }

@@ -167,7 +167,7 @@ impl Session {
     }
 
     fn overlays_of_plan(&self, schema: &Schema, plan: &Plan) -> Overlays {
-        Overlay::all(plan, schema.catalog(), &schema.stored.catalog, &self.transaction.tables, self.present().1)
+        Overlay::all(plan, schema.catalog(), &schema.stored.catalog, &self.transaction.tables, self.present())
     }
 
     /// Whether the running statement is all of its transaction.

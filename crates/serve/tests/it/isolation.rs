@@ -209,3 +209,18 @@ async fn a_new_key_takes_rows_from_before_a_check() {
     one.gets("BEGIN; TABLE t", "0").await;
     assert_eq!(one.copy("t", "-1\n").await, "23514");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_now_overwrites_other_inserts() {
+    let (_scene, one, other) = two_sessions("CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT now(), n INT)").await;
+    one.run("BEGIN").await;
+    other.run("BEGIN").await;
+    for _ in 0..20 {
+        one.run("INSERT INTO t (n) VALUES (1)").await;
+        assert_eq!(other.copy("t (n)", "2\n").await, "");
+    }
+    one.gets("SELECT count(*) FROM t WHERE at <= now()", "20").await;
+    one.run("COMMIT").await;
+    other.run("COMMIT").await;
+    other.gets("SELECT count(*) FROM t", "40").await;
+}
