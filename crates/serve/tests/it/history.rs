@@ -79,3 +79,35 @@ async fn added_key_erases_as_of_matches() {
     link.gets("ALTER TABLE loads ADD PRIMARY KEY (id)", "55000").await;
     link.run("TRUNCATE loads").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_schema_renames_discard_history() {
+    let (_scene, link) = start().await;
+    link.run(&format!("CREATE MATERIALIZED VIEW green.total {EDITED}")).await;
+    link.run("ALTER SCHEMA prod RENAME TO old").await;
+    link.gets("ALTER SCHEMA green RENAME TO prod", "55000").await;
+    link.gets(&format!("CREATE SCHEMA prod; CREATE MATERIALIZED VIEW prod.total {EDITED}"), "55000").await;
+    link.gets("ALTER SCHEMA old RENAME TO prod; TABLE prod.total", "7").await;
+    link.run("ALTER SCHEMA prod RENAME TO old").await;
+    link.run("DROP SCHEMA old CASCADE").await;
+    link.run("ALTER SCHEMA green RENAME TO prod").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_renames_of_plain_views_discard_history() {
+    let (_scene, link) = start().await;
+    link.run(&format!("CREATE MATERIALIZED VIEW green.total {EDITED}")).await;
+    link.run("CREATE VIEW shown AS TABLE prod.total; CREATE VIEW newer AS TABLE green.total").await;
+    link.run("ALTER VIEW shown RENAME TO old").await;
+    link.gets("ALTER VIEW newer RENAME TO shown", "55000").await;
+    link.gets("CREATE VIEW shown AS TABLE green.total", "55000").await;
+    link.run("CREATE VIEW shown AS TABLE prod.total").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn swap_to_plain_view_discards_history() {
+    let (_scene, link) = start().await;
+    link.run(&format!("CREATE MATERIALIZED VIEW prod.shown AS TABLE prod.total; CREATE VIEW green.shown {TOTAL}"))
+        .await;
+    link.gets(SWAP, "55000").await;
+}

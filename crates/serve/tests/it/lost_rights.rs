@@ -222,3 +222,44 @@ async fn a_wildcard_does_not_reach_a_new_view_over_a_protected_relation() {
     );
     administrator.gets("ALTER SCHEMA green SWAP WITH prod", "55000").await;
 }
+
+/// Also `grant_of_withheld_view_cannot_be_revoked`.
+#[tokio::test(flavor = "multi_thread")]
+async fn stream_outlasts_grant_of_withheld_view() {
+    for loss in ["ALTER TABLE report RENAME TO private", "REVOKE SELECT ON report FROM ann"] {
+        let scene = Scene::start(NOTES).await;
+        let (secret, administrator) = (scene.token("ann", &["*"], &[]).await, scene.administrator().await);
+        administrator
+            .run("CREATE MATERIALIZED VIEW report AS SELECT owner AS who FROM notes; GRANT SELECT ON report TO ann")
+            .await;
+        let client = Client::new(&[scene.cluster.gateways[0].to_string()], Some(secret)).unwrap();
+        let live = Subscription::new(client.clone(), &[""; 0]).query("q", "TABLE report");
+        let mut streams = [Subscription::new(client, &["report"]), live];
+        for stream in &mut streams {
+            news(stream).await;
+        }
+        administrator.run(loss).await;
+        administrator.run("INSERT INTO notes VALUES (3, 'secret')").await;
+        for stream in &mut streams {
+            while let Ok(message) = stream.next_json().await {
+                assert!(!message.get().contains("secret"), "{loss}");
+                if message.get().contains("\"end\"") {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reload_opens_withheld_view() {
+    let scene = Scene::start(NOTES).await;
+    let (secret, administrator) = (scene.token("ann", &["*"], &[]).await, scene.administrator().await);
+    let view = "MATERIALIZED VIEW report AS SELECT owner AS who FROM notes";
+    administrator.run(&format!("CREATE {view}")).await;
+    let [off, on] = ["DISABLE", "ENABLE"].map(|verb| format!("ALTER TABLE notes {verb} ROW LEVEL SECURITY"));
+    for change in ["TRUNCATE notes", &format!("CREATE OR REPLACE {view} WHERE id > 0")] {
+        administrator.run(&format!("{off}; {change}; {on}")).await;
+        scene.connect(&secret).await.gets("TABLE report", "42501").await;
+    }
+}

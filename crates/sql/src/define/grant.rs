@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::Relation;
+use freshet_plan::{Catalog, Relation};
 
 use super::Definer;
 use crate::syntax::{GrantStatement, GrantTarget, RelationKind};
@@ -120,9 +120,11 @@ impl Definer<'_> {
             former.is_some_and(|former| relations.contains(&Relation::View(former.view)))
         };
         rights.retain(|right| !is_former_name(right));
-        for (name, _) in relations.iter().map(|relation| self.describe(*relation)) {
+        for &relation in relations {
+            let (name, _) = self.describe(relation);
             rights.retain(|right| *right != name);
-            if let Some(wider) = rights.iter().find(|it| self.catalog.covers(std::slice::from_ref(it), &name)) {
+            let wider = rights.iter().find(|it| self.catalog.covers(std::slice::from_ref(it), &name));
+            if let Some(wider) = wider.filter(|_| !self.catalog.is_withheld(relation)) {
                 return Err(Condition::INVALID_GRANT
                     .error(format!("\"{role}\" would keep its right to \"{name}\" through the pattern {wider}"))
                     .hint("REVOKE .. ON ALL TABLES IN SCHEMA also removes the patterns within that schema."));
@@ -145,7 +147,7 @@ impl Definer<'_> {
             let keeps_subscribers = !taken.contains(old) || with_other_names.contains(relation);
             is_materialized(relation)
                 && keeps_subscribers
-                && rights.any(|it| catalog.covers(it, old) && !catalog.covers(it, new))
+                && rights.any(|it| may_lose(catalog, *relation, (it, old), (it, new)))
         };
         let lost = Vec::from_iter(names.iter().filter(is_lost).map(|(relation, _)| (*relation, catalog.version)));
         self.catalog.redefined.extend(lost);
@@ -159,10 +161,18 @@ impl Definer<'_> {
         let catalog = &*self.catalog;
         let former = catalog.former_names.iter().map(|(name, former)| (name, Relation::View(former.view)));
         let named = self.names.iter().map(|(name, relation)| (name, *relation)).chain(former);
-        let lost = named.filter(|(name, _)| catalog.covers(before, name) && !catalog.covers(after, name));
+        let lost = named.filter(|(name, relation)| may_lose(catalog, *relation, (before, name), (after, name)));
         let lost = Vec::from_iter(lost.map(|(_, relation)| (relation, catalog.version)));
         self.catalog.redefined.extend(lost);
     }
+}
+
+/// Whether a token may lose a relation when its rights, or the name that they must be for, change like this.
+fn may_lose(catalog: &Catalog, relation: Relation, before: (&[String], &str), after: (&[String], &str)) -> bool {
+    let covers = |(rights, name): (&[String], &str)| catalog.covers(rights, name);
+    let spells = |(rights, name): (&[String], &str)| rights.iter().any(|right| right == name);
+    let is_withheld = matches!(relation, Relation::View(id) if catalog.views[&id].definition.is_withheld);
+    covers(before) && !covers(after) || is_withheld && spells(before) && !spells(after)
 }
 
 /// A privilege that only administrators have can be revoked, which changes nothing, but not granted.

@@ -18,6 +18,10 @@ use crate::rel::Context;
 use crate::syntax::{RelationKind, identifier};
 use crate::{Condition, Error, Result};
 
+/// Precedes a [vacated name](Catalog::vacated_names) whose schema has come or gone. No query follows the view by that name
+/// any more, but the name's next bearer must still have the view's history.
+pub(super) const LAPSED: char = '\0';
+
 /// Whether a view's options have `history = 'discard'`, and its other options.
 pub fn split_option(options: &[SqlOption]) -> Result<(bool, Vec<SqlOption>)> {
     let (mut discards, mut others) = (false, Vec::new());
@@ -152,6 +156,15 @@ impl Definer<'_> {
                 at_stake.insert(table, name.to_owned());
             }
         }
+        // An earlier request may have vacated a name that has no subscribers: that of a plain view, or one in a renamed schema.
+        for (name, (old, _)) in before.vacated_names.iter().filter(|(name, _)| !before.former_names.contains_key(*name))
+        {
+            let name = name.trim_start_matches(LAPSED);
+            let (Relation::View(old), Some(&new)) = (*old, self.names.get(name)) else { continue };
+            let read = after.relations_behind([new]);
+            let lost = change.lost_pasts(old, new).into_iter().filter(|it| read.contains(&Relation::Table(*it)));
+            at_stake.extend(lost.map(|table| (table, name.to_owned())));
+        }
         Ok(at_stake)
     }
 }
@@ -204,7 +217,7 @@ impl Change<'_> {
                 let heirs = Vec::from_iter(added.filter(|heir| after.forgetful_tables(*heir).any(|it| it == table)));
                 let is_covered =
                     is_renamed && heirs.iter().any(|heir| after.covers_as_of(*heir) <= before.covers_as_of(view));
-                let is_given_up = view != own && heirs.iter().copied().all(discards);
+                let is_given_up = view != own && heirs.iter().copied().all(discards) && !shows_table(after, new, table);
                 lost.extend((!is_covered && !is_given_up).then_some(table));
             }
         }
@@ -238,6 +251,19 @@ impl Change<'_> {
             _ => !plan.inputs.is_empty() && plan.inputs.iter().all(|input| self.is_emptied(input)),
         }
     }
+}
+
+/// Whether a query of the relation reads the table itself, and so none of its past.
+fn shows_table(catalog: &Catalog, relation: Relation, table: TableId) -> bool {
+    let (mut seen, mut unvisited) = (BTreeSet::new(), vec![relation]);
+    while let Some(relation) = unvisited.pop() {
+        if let (true, Relation::View(id)) = (seen.insert(relation), relation)
+            && catalog.views[&id].materialized.is_none()
+        {
+            unvisited.extend(&catalog.views[&id].reads);
+        }
+    }
+    seen.contains(&Relation::Table(table))
 }
 
 /// The views that a relation is or is computed from, by their origins, which `RESUME` keeps.

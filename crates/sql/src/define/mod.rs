@@ -146,8 +146,9 @@ impl<'a> Definer<'a> {
     pub fn apply_all(&mut self, statements: &[Statement]) -> Result<bool> {
         on_large_stack(|| {
             let forgets = self.catalog.tables.values().any(|table| table.limit_of_past().is_some());
-            let may_take_name =
-                !self.catalog.former_names.is_empty() || !statements.iter().all(Statement::only_creates);
+            let may_take_name = !self.catalog.former_names.is_empty()
+                || !self.catalog.vacated_names.is_empty()
+                || !statements.iter().all(Statement::only_creates);
             let (before, mut has_changed) = ((forgets && may_take_name).then(|| self.catalog.clone()), false);
             for statement in statements {
                 has_changed |= in_time_zone(&Zone::stored(&statement.time_zone), || self.apply(statement))?;
@@ -176,7 +177,7 @@ impl<'a> Definer<'a> {
         let Catalog { views, former_names, vacated_names, left_stopped, origins, enums, tables, .. } = self.catalog;
         let declared = || tables.values().flat_map(|table| table.declared.values());
         enums.retain(|hash, _| declared().any(|it| *it == freshet_plan::Declared::Enum(*hash)));
-        vacated_names.retain(|name, _| !self.names.contains_key(name));
+        vacated_names.retain(|name, _| !self.names.contains_key(name.trim_start_matches(history::LAPSED)));
         left_stopped.retain(|view, _| views.contains_key(view));
         origins.retain(|view, _| views.contains_key(view));
         former_names.retain(|name, _| !can_be_followed(views, self.names.get(name)));

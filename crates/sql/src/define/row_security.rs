@@ -29,17 +29,24 @@ impl Definer<'_> {
     }
 
     /// Whether a view that is about to be added starts out withheld. One that replaces an open view stays open, unless it
-    /// reads a protected relation that its predecessor did not.
+    /// reads a protected relation that its predecessor did not. One that replaces a withheld view stays withheld while they
+    /// have a source in common, whose row security may be off only for the moment.
     pub(super) fn must_withhold(&self, view: &View, predecessor: Option<ViewId>) -> bool {
         let catalog = &*self.catalog;
-        if view.materialized.is_none() || view.index.is_some() || catalog.row_security.is_empty() {
+        let old = predecessor.map(|id| &catalog.views[&id]);
+        let withheld = old.filter(|old| old.definition.is_withheld);
+        if view.materialized.is_none() || view.index.is_some() || catalog.row_security.is_empty() && withheld.is_none()
+        {
             return false;
         }
-        let old = predecessor.map(|id| &catalog.views[&id]);
+        let hidden = withheld.map(|old| self.names_behind(old)).unwrap_or_default();
         let open = old.filter(|old| old.materialized.is_some() && !old.definition.is_withheld);
         let shown = open.map(|old| self.names_behind(old)).unwrap_or_default();
         let mut sources = catalog.relations_behind(view.named_reads().iter().copied()).into_iter();
-        sources.any(|it| catalog.is_protected(it) && !shown.contains(catalog.describe(it).0))
+        sources.any(|it| {
+            let (name, _) = catalog.describe(it);
+            hidden.contains(name) || catalog.is_protected(it) && !shown.contains(name)
+        })
     }
 
     /// The names of all that a view is computed from, some of which the present statement may have replaced.

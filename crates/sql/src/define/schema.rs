@@ -3,6 +3,7 @@
 use freshet_plan::{Catalog, Commented, PUBLIC, Relation, RowSecurity};
 
 use super::Definer;
+use super::history::LAPSED;
 use super::table::position;
 use crate::error::refuse;
 use crate::syntax::{CommentTarget, RelationKind, SchemaStatement, name_in_schema, no_such_schema};
@@ -83,7 +84,9 @@ impl Definer<'_> {
     /// Nobody may go on following a renamed relation under such a name.
     fn forget_names_within(&mut self, schema: &str) {
         self.catalog.former_names.retain(|name, _| !is_within(name, schema));
-        self.catalog.vacated_names.retain(|name, _| !is_within(name, schema));
+        let vacated = Vec::from_iter(self.catalog.vacated_names.extract_if(.., |name, _| is_within(name, schema)));
+        let of_views = vacated.into_iter().filter(|(_, (bearer, _))| matches!(bearer, Relation::View(_)));
+        self.catalog.vacated_names.extend(of_views.map(|(name, meaning)| (format!("{LAPSED}{name}"), meaning)));
     }
 
     /// Each of these relations with the name that it would have in the schema.
