@@ -23,6 +23,15 @@ pub const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// An open connection to a destination. After an error it is dropped, and another goes on from the [`Target::progress`].
 /// Opening one brings that progress up to what the destination has.
 pub trait Destination: Send {
+    /// Asked before each span until it says no. After each yes, all of the span is shown to [`Self::preview`].
+    fn needs_preview(&mut self) -> impl Future<Output = Result<bool>> + Send {
+        async { Ok(false) }
+    }
+
+    fn preview(&mut self, _chunk: &Chunk) -> Result<()> {
+        Ok(())
+    }
+
     /// It may commit on the way, and then advances the progress.
     fn write(&mut self, chunk: &Chunk) -> impl Future<Output = Result<()>> + Send;
 

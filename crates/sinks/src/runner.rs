@@ -70,6 +70,13 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
     }
 }
 
+/// What a span is read for.
+#[derive(Clone, Copy)]
+enum Pass {
+    Preview,
+    Write,
+}
+
 struct Runner<'a> {
     target: Target<'a>,
     backlogs: Backlogs,
@@ -191,7 +198,10 @@ impl Runner<'_> {
             let hold = self.name_gaps(&mut outstanding, &mut judged).await?;
             let span = next_span(&outstanding);
             if let Some(span) = span {
-                self.send_span(&mut destination, &outstanding, span).await?;
+                while destination.needs_preview().await? {
+                    self.read_span(&mut destination, &outstanding, span, Pass::Preview).await?;
+                }
+                self.read_span(&mut destination, &outstanding, span, Pass::Write).await?;
                 destination.commit(Position::end_of(span.upto)).await?;
                 self.target.advance(Position::end_of(span.upto), 0);
             }
@@ -206,7 +216,13 @@ impl Runner<'_> {
         }
     }
 
-    async fn send_span(&self, destination: &mut impl Destination, outstanding: &Outstanding, span: Span) -> Result<()> {
+    async fn read_span(
+        &self,
+        destination: &mut impl Destination,
+        outstanding: &Outstanding,
+        span: Span,
+        pass: Pass,
+    ) -> Result<()> {
         let (Target { sink, context, .. }, writer) = (&self.target, &self.target.writer());
         let last = self.target.known().position;
         for (view, definition) in sink.views.iter().enumerate().filter(|_| span.after < span.upto) {
@@ -218,7 +234,11 @@ impl Runner<'_> {
                     (context.gateway.uplink.public(span.upto), &decoded.columns, &decoded.types);
                 let from = if span.upto == last.epoch { last.place + 1 } else { 0 };
                 for events in decoded.chunks(from, sink.settings.only_inserts) {
-                    destination.write(&Chunk { view, span, epoch, time, writer, columns, types, events }).await?;
+                    let chunk = Chunk { view, span, epoch, time, writer, columns, types, events };
+                    match pass {
+                        Pass::Preview => destination.preview(&chunk)?,
+                        Pass::Write => destination.write(&chunk).await?,
+                    }
                     if self.target.known().position > last {
                         self.report(None);
                     }

@@ -87,3 +87,28 @@ fn no_avro_key_moves_when_its_schema_gets_another_id() {
 fn killed_gateway_leaves_extra_parquet_file() {
     check("killed_in_a_file");
 }
+
+#[test]
+fn rewrite_deletes_respelled_keys() {
+    check("respelled_topic");
+}
+
+#[test]
+fn snapshot_cascades_to_users_rows() {
+    check("referred_rows");
+}
+
+#[test]
+fn delete_rule_stops_sink() {
+    check("ruled_tables");
+}
+
+#[test]
+fn view_hides_emptied_table() {
+    check("table_behind_a_view");
+}
+
+#[test]
+fn wider_column_stops_sink() {
+    check("retyped_columns");
+}

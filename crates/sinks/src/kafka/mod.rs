@@ -6,7 +6,8 @@
 //! Each topic has its own topic of receipts. An open transaction hides all later records of its partitions, so sinks that
 //! shared one would wait for each other's failures.
 //!
-//! A rewrite sends its snapshot first. It then deletes the keys whose last record is still that of an earlier run.
+//! A rewrite first deletes the keys of earlier runs that its snapshot won't replace. No tombstone may follow the snapshot,
+//! since a reader may take an old key and a new one for the same although their bytes differ.
 
 mod avro;
 mod client;
@@ -26,10 +27,10 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer, ThreadedProducer};
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
 
 use self::client::{Brokers, LastError, WAIT_MAX};
 use self::records::{Encoder, ID_HEADER, Record};
+use self::stale_keys::{KeyRange, placed};
 use self::topic::{Partitioner, Topic, TopicClient};
 use crate::destination::{Destination, IDLE_CHECK_INTERVAL, Receipt, Target};
 use crate::events::{Chunk, Position};
@@ -51,8 +52,6 @@ struct Written {
     partitioner: Partitioner,
     /// As [`Encoder::key_schema`].
     key_schema: Option<u32>,
-    /// Whether keys of earlier runs are yet to be deleted.
-    has_stale_keys: bool,
 }
 
 pub struct Kafka<'a> {
@@ -69,8 +68,8 @@ pub struct Kafka<'a> {
     is_recorded: bool,
     /// When the topic was last compared with it.
     checked: Instant,
-    /// That of the last event which was sent.
-    position: Position,
+    /// The keys of earlier runs that are to be deleted next. `None` once all are gone, which is before the first receipt.
+    stale_keys: Option<KeyRange>,
 }
 
 /// The sink's transactional id, and the key of its receipts. A restored cluster has the same, and so fences the original.
@@ -152,14 +151,15 @@ impl<'a> Kafka<'a> {
             let mut earlier = receipt.into_iter().chain(receipts.values()).filter_map(|it| it.destination.as_ref());
             let inherited = earlier.find(|it| is_keyed && topic.continues(&it.topic)).map(|it| it.partitioner);
             let partitioner = inherited.unwrap_or(Partitioner { partitions: topic.partitions, key_schema });
-            let has_stale_keys = match target.run.start {
-                SinkStart::Now => false,
-                SinkStart::Snapshot => receipt.is_some() && is_keyed,
-                SinkStart::Rewrite => true,
-            };
-            Written { topic, partitioner, key_schema, has_stale_keys: has_stale_keys && target.known().commits == 0 }
+            Written { topic, partitioner, key_schema }
         });
-        let (checked, position, transaction) = (Instant::now(), target.known().position, None);
+        let rewrites = match target.run.start {
+            SinkStart::Now => false,
+            SinkStart::Snapshot => receipt.is_some() && is_keyed,
+            SinkStart::Rewrite => true,
+        };
+        let stale_keys = (rewrites && target.known().commits == 0).then(KeyRange::before_all);
+        let (checked, transaction) = (Instant::now(), None);
         let mut kafka = Kafka {
             target,
             to,
@@ -171,17 +171,9 @@ impl<'a> Kafka<'a> {
             written,
             is_recorded,
             checked,
-            position,
+            stale_keys,
         };
         kafka.check_topic().await?;
-        if kafka.written.has_stale_keys && target.known().commits == 0 {
-            // A row of the snapshot would not replace these. Their tombstones must come before it, or readers would delete it.
-            let partitioner = kafka.written.partitioner;
-            let is_unreachable = move |partition, key: &[u8]| {
-                partition != partitioner.partition(key) || avro::unframe(key).map(|(id, _)| id) != key_schema
-            };
-            kafka.delete_stale_keys(is_unreachable).await?;
-        }
         Ok(kafka)
     }
 
@@ -246,31 +238,23 @@ impl<'a> Kafka<'a> {
         self.call(|producer| producer.commit_transaction(WAIT_MAX)).await
     }
 
-    /// Writes a tombstone for each such key whose last record is a row of an earlier run of this sink. It writes no
-    /// receipt, since doing it again is harmless.
-    async fn delete_stale_keys(&mut self, is_wanted: impl Fn(i32, &[u8]) -> bool + Send + 'static) -> Result<()> {
-        let ((found, mut lists), topic, brokers) = (mpsc::channel(1), self.to.topic.clone(), self.brokers.clone());
-        let mut others = last_receipts(&brokers, &topic, true).await?;
+    async fn find_stale_keys(&self, start: Vec<u8>) -> Result<KeyRange> {
+        let topic = self.to.topic.clone();
+        let mut others = last_receipts(&self.brokers, &topic, true).await?;
         others.remove(identity(self.target, &topic).as_bytes());
         let spared = Vec::from_iter(others.values().map(Receipt::writer).chain([self.target.writer()]));
-        let read = brokers.run(move |brokers| {
-            stale_keys::find(brokers, &topic, &spared, is_wanted, |partition, keys| {
-                Ok(found.blocking_send((partition, keys))?)
-            })
-        });
-        let delete = async move {
-            while let Some((partition, keys)) = lists.recv().await {
-                for key in keys {
-                    self.send(BaseRecord::to(&self.to.topic).partition(partition).key(&key[..])).await?;
-                    if self.is_commit_due() {
-                        self.end_transaction().await?;
-                    }
-                }
+        self.brokers.run(move |brokers| stale_keys::find(brokers, &topic, &spared, start)).await
+    }
+
+    /// It writes no receipt, since doing it again is harmless.
+    async fn delete(&mut self, range: &KeyRange) -> Result<()> {
+        for (partition, key) in range.keys() {
+            self.send(BaseRecord::to(&self.to.topic).partition(partition).key(key)).await?;
+            if self.is_commit_due() {
                 self.end_transaction().await?;
             }
-            Ok(())
-        };
-        tokio::try_join!(read, delete).map(drop)
+        }
+        self.end_transaction().await
     }
 
     fn is_commit_due(&self) -> bool {
@@ -291,6 +275,22 @@ impl<'a> Kafka<'a> {
 }
 
 impl Destination for Kafka<'_> {
+    async fn needs_preview(&mut self) -> Result<bool> {
+        let Some(previewed) = self.stale_keys.take() else { return Ok(false) };
+        self.delete(&previewed).await?;
+        let Some(start) = previewed.into_end() else { return Ok(false) };
+        self.stale_keys = Some(self.find_stale_keys(start).await?);
+        Ok(true)
+    }
+
+    fn preview(&mut self, chunk: &Chunk) -> Result<()> {
+        let range = self.stale_keys.as_mut().expect("it has asked for a preview");
+        for key in self.encoder.encode(chunk)?.into_iter().filter_map(|record| record.key) {
+            range.note(&placed(self.written.partitioner.partition(&key), &key), false);
+        }
+        Ok(())
+    }
+
     async fn write(&mut self, chunk: &Chunk<'_>) -> Result<()> {
         for Record { id, key, value } in self.encoder.encode(chunk)? {
             let headers = OwnedHeaders::new_with_capacity(1).insert(Header { key: ID_HEADER, value: Some(&id) });
@@ -298,17 +298,10 @@ impl Destination for Kafka<'_> {
             let partition = key.map(|key| self.written.partitioner.partition(key));
             self.send(BaseRecord { key, partition, payload: value.as_deref(), ..record }).await?;
         }
-        self.position = chunk.end();
-        if self.is_commit_due() { self.commit_with_receipt(self.position).await } else { Ok(()) }
+        if self.is_commit_due() { self.commit_with_receipt(chunk.end()).await } else { Ok(()) }
     }
 
     async fn commit(&mut self, position: Position) -> Result<()> {
-        if self.written.has_stale_keys {
-            // The first span has the whole snapshot. It does not count as sent until the keys that it lacks are gone.
-            self.commit_with_receipt(self.position).await?;
-            self.delete_stale_keys(|_, _| true).await?;
-            (self.written.has_stale_keys, self.is_recorded) = (false, false);
-        }
         // The first commit takes the topic over, even if the view is empty.
         if self.transaction.is_some() || !self.is_recorded {
             self.commit_with_receipt(position).await

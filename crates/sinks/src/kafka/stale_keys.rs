@@ -9,46 +9,41 @@ use rdkafka::message::Headers;
 use super::client::Brokers;
 use super::records::ID_HEADER;
 
-/// A partition with more stale keys than this is read several times, each time for another range of keys.
+/// A topic with more stale keys than this is read several times, each time for another range of keys.
 const KEYS_BYTES_MAX: usize = 32 << 20;
 /// What a remembered key takes beside its bytes.
 const KEY_BYTES: usize = 48;
 
-/// Visits each partition's keys whose last record is a row that a sink has written, unless it is one of the `spared`
-/// [writers](crate::destination::Target::writer). Only the keys for which `is_wanted` holds are looked at.
-pub fn find(
-    brokers: &Brokers,
-    topic: &str,
-    spared: &[String],
-    is_wanted: impl Fn(i32, &[u8]) -> bool,
-    mut visit: impl FnMut(i32, BTreeSet<Vec<u8>>) -> Result<()>,
-) -> Result<()> {
-    let (mut reader, spared) = (brokers.reader()?, Vec::from_iter(spared.iter().map(|writer| format!("{writer}-"))));
+/// A record replaces only those with its key in its own partition, so here a key begins with that.
+pub fn placed(partition: i32, key: &[u8]) -> Vec<u8> {
+    [&partition.to_be_bytes(), key].concat()
+}
+
+/// The [`placed`] keys from `start` on whose last record is a row that a sink has written, unless it is one of the
+/// `spared` [writers](crate::destination::Target::writer).
+pub fn find(brokers: &Brokers, topic: &str, spared: &[String], start: Vec<u8>) -> Result<KeyRange> {
+    let (reader, spared) = (brokers.reader()?, Vec::from_iter(spared.iter().map(|writer| format!("{writer}-"))));
+    let mut range = KeyRange::new(start, KEYS_BYTES_MAX);
     for partition in brokers.partitions(topic)? {
-        let mut unread = Some(Vec::new());
-        while let Some(start) = unread {
-            let mut range = KeyRange::new(start, KEYS_BYTES_MAX);
-            reader.read(topic, partition, true, |record| {
-                if let Some(key) = record.key().filter(|key| is_wanted(partition, key)) {
-                    let id = record.headers().and_then(|all| all.iter().find(|it| it.key == ID_HEADER)?.value);
-                    let is_earlier = id.is_some_and(|id| !spared.iter().any(|it| id.starts_with(it.as_bytes())));
-                    range.note(key, is_earlier && record.payload().is_some());
-                }
-                Ok(())
-            })?;
-            unread = range.end;
-            if unread.is_some() {
-                // A consumer reports the same end of a partition only once.
-                reader = brokers.reader()?;
-            }
-            visit(partition, range.stale)?;
+        if placed(partition + 1, &[]) <= range.start
+            || range.end.as_ref().is_some_and(|end| *end <= placed(partition, &[]))
+        {
+            continue;
         }
+        reader.read(topic, partition, true, |record| {
+            if let Some(key) = record.key() {
+                let id = record.headers().and_then(|all| all.iter().find(|it| it.key == ID_HEADER)?.value);
+                let is_earlier = id.is_some_and(|id| !spared.iter().any(|it| id.starts_with(it.as_bytes())));
+                range.note(&placed(partition, key), is_earlier && record.payload().is_some());
+            }
+            Ok(())
+        })?;
     }
-    Ok(())
+    Ok(range)
 }
 
 /// The stale keys from `start` to before `end`. The end comes closer whenever they outgrow their room.
-struct KeyRange {
+pub struct KeyRange {
     start: Vec<u8>,
     end: Option<Vec<u8>>,
     stale: BTreeSet<Vec<u8>>,
@@ -61,8 +56,26 @@ impl KeyRange {
         KeyRange { start, end: None, stale: BTreeSet::new(), bytes: 0, bytes_max }
     }
 
+    /// The empty range that ends where the first one starts.
+    pub fn before_all() -> KeyRange {
+        KeyRange { end: Some(Vec::new()), ..KeyRange::new(Vec::new(), 0) }
+    }
+
+    /// Where the next range starts, if there is one.
+    pub fn into_end(self) -> Option<Vec<u8>> {
+        self.end
+    }
+
+    /// Each with its partition.
+    pub fn keys(&self) -> impl Iterator<Item = (i32, &[u8])> {
+        self.stale.iter().map(|placed| {
+            let (partition, key) = placed.split_first_chunk().expect("a key begins with its partition");
+            (i32::from_be_bytes(*partition), key)
+        })
+    }
+
     /// Notes a key's newest record.
-    fn note(&mut self, key: &[u8], is_stale: bool) {
+    pub fn note(&mut self, key: &[u8], is_stale: bool) {
         if key < &self.start[..] || self.end.as_ref().is_some_and(|end| key >= &end[..]) {
             return;
         }

@@ -5,6 +5,7 @@
 //! whether the tables are still the same, and whose rows they hold: see [`contents`].
 
 mod contents;
+mod references;
 mod table;
 
 use std::time::{Duration, Instant};
@@ -117,8 +118,8 @@ impl<'a> Postgres<'a> {
         }
         create_table(&client, &receipts, "table_name text PRIMARY KEY, sink text, epoch bigint, receipt text").await?;
         let mut tables = Vec::new();
-        for (number, view) in target.sink.views.iter().enumerate() {
-            tables.push(Table::prepare(&client, &schema, view, number, target.sink.settings.is_keyed()).await?);
+        for number in 0..target.sink.views.len() {
+            tables.push(Table::prepare(&client, &schema, target.sink, number).await?);
         }
         Ok(Postgres {
             target,
@@ -212,8 +213,13 @@ impl Destination for Postgres<'_> {
         let epoch = self.target.context.gateway.uplink.public(position.epoch).0 as i64;
         let update = format!("UPDATE {} SET sink = $1, epoch = $2, receipt = $3 WHERE table_name = $4", self.receipts);
         let mut receipt = self.target.receipt(position, Contents::default());
-        for (view, table) in self.target.sink.views.iter().zip(&mut self.tables) {
-            receipt.destination = Some(table.finish(&self.client).await?);
+        // All are found before any table changes, since a deletion may cascade from one to another.
+        let mut removals = Vec::new();
+        for table in &mut self.tables {
+            removals.push(table.find_removals(&self.client).await?);
+        }
+        for ((view, table), removals) in self.target.sink.views.iter().zip(&mut self.tables).zip(removals) {
+            receipt.destination = Some(table.finish(&self.client, removals).await?);
             let text = serde_json::to_string(&receipt)?;
             self.client.execute(&update, &[&self.target.name, &epoch, &text, &view.table_name()]).await?;
         }

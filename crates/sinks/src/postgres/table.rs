@@ -5,7 +5,7 @@ use std::io::Cursor;
 use std::pin::pin;
 
 use anyhow::{Result, ensure};
-use freshet_plan::{Column, SinkView, Type, Value, visible};
+use freshet_plan::{Column, Sink, SinkView, Type, Value, visible};
 use freshet_rows::value_at;
 use freshet_scalar::{print, type_name};
 use freshet_sql::Condition;
@@ -15,6 +15,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use super::contents::{Checksum, Contents, Description, is_written_by_sinks};
+use super::references::references;
 use crate::destination::{mismatch, refusal};
 use crate::events::Chunk;
 
@@ -24,6 +25,8 @@ const COPY_BYTES: usize = 1 << 20;
 pub struct Table<'a> {
     /// Qualified and quoted.
     name: String,
+    /// The names of all of its sink's tables.
+    own_tables: Vec<String>,
     /// Its columns are `c0`, `c1` and so on, and then `is_deleted`.
     staging: String,
     columns: &'a [Column],
@@ -41,9 +44,19 @@ pub struct Table<'a> {
     /// In the text format of `COPY`.
     uncopied: Vec<u8>,
     has_staged: bool,
+    /// Whether the open transaction is a snapshot's, and has left old rows in place because others refer to them.
+    has_spared_rows: bool,
     /// For the staged rows that need a `DELETE`: which of the key's columns are NULL. No unique index matches a NULL, so
     /// a row with one is deleted even if it is only replaced.
     deletions: BTreeSet<Vec<bool>>,
+}
+
+/// The rows of a table that a commit is about to delete or update.
+#[derive(Default)]
+pub struct Removals {
+    checksum: Checksum,
+    /// Those that delete.
+    statements: String,
 }
 
 /// Creates a table unless it exists, and tells whether it did.
@@ -60,15 +73,12 @@ fn list(positions: impl IntoIterator<Item = usize>, item: impl Fn(usize) -> Stri
 }
 
 impl<'a> Table<'a> {
-    pub async fn prepare(
-        client: &Client,
-        schema: &str,
-        view: &'a SinkView,
-        number: usize,
-        is_keyed: bool,
-    ) -> Result<Self> {
+    pub async fn prepare(client: &Client, schema: &str, sink: &'a Sink, number: usize) -> Result<Self> {
+        let (view, is_keyed) = (&sink.views[number], sink.settings.is_keyed());
+        let name_of = |view: &SinkView| format!("{schema}.{}", escape_identifier(view.table_name()));
         let mut table = Table {
-            name: format!("{schema}.{}", escape_identifier(view.table_name())),
+            name: name_of(view),
+            own_tables: sink.views.iter().map(name_of).collect(),
             staging: format!("pg_temp.freshet_{number}"),
             columns: visible(&view.columns),
             key: view.key.as_deref().filter(|_| is_keyed),
@@ -79,6 +89,7 @@ impl<'a> Table<'a> {
             is_new: false,
             uncopied: Vec::new(),
             has_staged: false,
+            has_spared_rows: false,
             deletions: BTreeSet::new(),
         };
         let all = 0..table.columns.len();
@@ -160,7 +171,11 @@ impl<'a> Table<'a> {
     pub async fn try_statements(&mut self, client: &Client) -> Result<()> {
         self.copy(client).await?;
         self.deletions.extend(self.key.map(|key| vec![false; key.len()]));
-        let applied = self.apply(client).await.map(drop);
+        let applied = async {
+            let removals = self.find_removals(client).await?;
+            self.apply(client, removals).await.map(drop)
+        }
+        .await;
         applied.map_err(|error| match error.downcast_ref().and_then(tokio_postgres::Error::code) {
             Some(&SqlState::INVALID_COLUMN_REFERENCE) => {
                 let message = format!("{} has no unique index on the columns of the view's key", self.name);
@@ -197,13 +212,22 @@ impl<'a> Table<'a> {
     }
 
     /// Unlike `TRUNCATE`, this lets readers see the old rows until the transaction has put in the new ones.
+    /// A row that a foreign key refers to stays until the snapshot is known, which then updates or deletes it.
     pub async fn clear(&mut self, client: &Client) -> Result<()> {
-        // Looking first keeps a sink that waits from locking every row with each retry. But a row may come in between.
+        // Looking first keeps a sink that waits from locking the table with each retry. But a row may come in between.
         self.check_may_clear(client).await?;
-        let deleted = self.description.checksum(client, format!("DELETE FROM {} RETURNING *", self.name)).await?;
-        self.check_written_by_sinks(&deleted)?;
-        let identity = self.description.identity.clone();
-        self.contents = Some(Contents { identity, checksum: Checksum::default(), is_all_from_sinks: true });
+        client.batch_execute(&format!("LOCK {} IN EXCLUSIVE MODE", self.name)).await?;
+        self.check_may_clear(client).await?;
+        let references = references(client, &self.name, &self.own_tables).await?;
+        self.has_spared_rows = !references.is_empty();
+        if self.has_spared_rows {
+            // Unlike any other transaction, this one joins whole tables.
+            client.batch_execute("SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off").await?;
+        }
+        let is_free = String::from_iter(references.iter().map(|it| format!(" AND NOT {}", it.condition)));
+        client.batch_execute(&format!("DELETE FROM {} AS stored WHERE true{is_free}", self.name)).await?;
+        let (identity, checksum) = (self.description.identity.clone(), self.checksum(client).await?);
+        self.contents = Some(Contents { identity, checksum, is_all_from_sinks: true });
         Ok(())
     }
 
@@ -220,11 +244,22 @@ impl<'a> Table<'a> {
 
     /// Fails if it has been replaced or emptied. The owner of a table of appended rows may remove those, though.
     pub async fn check_has_sent_rows(&mut self, client: &Client) -> Result<()> {
-        let (recorded, identity) = (self.contents.take().expect("it has a receipt"), self.description.identity.clone());
+        let (mut recorded, identity) =
+            (self.contents.take().expect("it has a receipt"), self.description.identity.clone());
         let has_them = match self.key {
             None => identity.is_same_table(&recorded.identity),
             Some(_) if identity.has_files_of(&recorded.identity) => true,
-            Some(_) => self.checksum(client).await?.agrees(&recorded.checksum, self.columns.iter().map(|it| &it.name)),
+            Some(_) => {
+                // A column that has another type has kept its values if that type holds them all.
+                self.check_columns(client).await?;
+                let (found, names) = (self.checksum(client).await?, self.columns.iter().map(|it| &it.name));
+                let comparable = names.clone().filter(|name| !identity.has_retyped(name, &recorded.identity));
+                let agrees = found.agrees(&recorded.checksum, comparable);
+                if !found.agrees(&recorded.checksum, names) {
+                    (recorded.checksum, recorded.is_all_from_sinks) = (found, false);
+                }
+                agrees
+            }
         };
         ensure!(
             has_them,
@@ -283,55 +318,78 @@ impl<'a> Table<'a> {
     }
 
     /// Applies all that was written, and gives what the receipt is to say.
-    pub async fn finish(&mut self, client: &Client) -> Result<Contents> {
-        let change = self.apply(client).await?;
+    pub async fn finish(&mut self, client: &Client, removals: Option<Removals>) -> Result<Contents> {
+        let change = self.apply(client, removals).await?;
         let contents = self.contents.as_mut().expect("the transaction has begun");
         contents.checksum.add(change, 1);
         Ok(contents.clone())
     }
 
-    /// Gives the change to the table's checksum. No key may have been written twice.
-    async fn apply(&mut self, client: &Client) -> Result<Checksum> {
+    /// Ends the writing, in which no key may have come twice. `None` if nothing is left to apply. It fails if a foreign
+    /// key would delete others' rows with those that go.
+    pub async fn find_removals(&mut self, client: &Client) -> Result<Option<Removals>> {
         if !self.uncopied.is_empty() {
             self.copy(client).await?;
         }
-        let Some(key) = self.key.filter(|_| std::mem::take(&mut self.has_staged)) else {
-            return Ok(Checksum::default());
+        let has_spared_rows = std::mem::take(&mut self.has_spared_rows);
+        let Some(key) = self.key.filter(|_| std::mem::take(&mut self.has_staged) || has_spared_rows) else {
+            return Ok(None);
         };
-        // Each statement but the last returns rows that go.
-        let (deletions, mut statements) = (std::mem::take(&mut self.deletions), Vec::new());
-        let (Table { name, staging, .. }, all) = (&*self, 0..self.columns.len());
+        let deletions = std::mem::take(&mut self.deletions);
         let same_key = |nulls: Vec<bool>| {
             String::from_iter(key.iter().zip(nulls).map(|(at, is_null)| match is_null {
                 true => format!(" AND stored.{} IS NULL AND staged.c{at} IS NULL", self.column(*at)),
                 false => format!(" AND stored.{} = staged.c{at}", self.column(*at)),
             }))
         };
-        for nulls in deletions {
+        let is_deleted = |nulls: Vec<bool>| {
             let rows = if key.is_empty() || nulls.contains(&true) { "true" } else { "staged.is_deleted" };
-            statements.push(format!(
-                "DELETE FROM {name} AS stored USING {staging} AS staged WHERE {rows}{} RETURNING stored.*",
-                same_key(nulls)
-            ));
+            format!("{rows}{}", same_key(nulls))
+        };
+        let (name, staged, equal_key) =
+            (&self.name, format!("{} AS staged", self.staging), same_key(vec![false; key.len()]));
+        let (using, conditions) = match has_spared_rows {
+            true if key.is_empty() => ("(SELECT) AS once", vec!["true".to_owned()]),
+            true => ("(SELECT) AS once", vec![format!("NOT EXISTS (SELECT FROM {staged} WHERE true{equal_key})")]),
+            false => (&*staged, deletions.into_iter().map(is_deleted).collect()),
+        };
+        let mut removals = Removals::default();
+        for condition in conditions {
+            // The locks keep new references away.
+            let rows = format!("SELECT stored.* FROM {using}, {name} AS stored WHERE {condition}");
+            removals.checksum.add(self.description.checksum(client, format!("{rows} FOR UPDATE OF stored")).await?, 1);
+            for reference in references(client, name, &self.own_tables).await? {
+                reference.check_may_delete(client, name, &rows).await?;
+            }
+            removals.statements += &format!("DELETE FROM {name} AS stored USING {using} WHERE {condition};");
         }
-        let (columns, values) = (list(all.clone(), |at| self.column(at)), list(all.clone(), |at| format!("c{at}")));
-        let mut insert =
-            format!("INSERT INTO {name} AS stored ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
         if !key.is_empty() {
-            statements.push(format!(
-                "SELECT stored.* FROM {staging} AS staged, {name} AS stored WHERE NOT staged.is_deleted{}",
-                same_key(vec![false; key.len()])
-            ));
-            let assignments = list(all, |at| format!("{0} = excluded.{0}", self.column(at)));
-            insert += &format!(
-                " ON CONFLICT ({}) DO UPDATE SET {assignments}",
-                list(key.iter().copied(), |at| self.column(at))
-            );
+            let updated =
+                format!("SELECT stored.* FROM {staged}, {name} AS stored WHERE NOT staged.is_deleted{equal_key}");
+            removals.checksum.add(self.description.checksum(client, updated).await?, 1);
         }
-        statements.push(insert + " RETURNING stored.*");
-        let mut checksums = self.description.checksums(client, &statements).await?;
-        let mut change = checksums.pop().unwrap_or_default();
-        checksums.into_iter().for_each(|gone| change.add(gone, -1));
+        Ok(Some(removals))
+    }
+
+    /// Gives the change to the table's checksum.
+    async fn apply(&self, client: &Client, removals: Option<Removals>) -> Result<Checksum> {
+        let Some((key, removals)) = self.key.zip(removals) else { return Ok(Checksum::default()) };
+        // A rule of the table would forbid a statement within the `WITH` of a checksum.
+        client.batch_execute(&removals.statements).await?;
+        let (Table { name, staging, .. }, all) = (self, 0..self.columns.len());
+        let (columns, values) = (list(all.clone(), |at| self.column(at)), list(all.clone(), |at| format!("c{at}")));
+        let insert =
+            format!("INSERT INTO {name} AS stored ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
+        let new_rows = if key.is_empty() {
+            client.batch_execute(&insert).await?;
+            format!("TABLE {name}")
+        } else {
+            let assignments = list(all, |at| format!("{0} = excluded.{0}", self.column(at)));
+            let key = list(key.iter().copied(), |at| self.column(at));
+            format!("{insert} ON CONFLICT ({key}) DO UPDATE SET {assignments} RETURNING stored.*")
+        };
+        let mut change = self.description.checksum(client, new_rows).await?;
+        change.add(removals.checksum, -1);
         Ok(change)
     }
 }

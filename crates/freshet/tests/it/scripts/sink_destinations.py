@@ -109,6 +109,67 @@ def changed_tables():
         equal({server.sql(f"TABLE {name} ORDER BY 1") for name in spoiling | harmless}, {"1|1\n2|2"})
 
 
+def referred_rows():
+    """The notes refer to one table of the sink, and that refers to its other."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM v, w WITH ({postgres_options(server)})"
+        send(cluster, "CREATE MATERIALIZED VIEW w AS TABLE t; INSERT INTO t SELECT generate_series(1, 5)", create)
+        server.sql("""ALTER TABLE w ADD FOREIGN KEY (id) REFERENCES v (id) ON DELETE CASCADE;
+            CREATE TABLE notes ("Of" INT REFERENCES w (id) ON DELETE CASCADE); INSERT INTO notes VALUES (1), (2);
+            CREATE TABLE marks (id INT REFERENCES v (id) ON DELETE SET NULL); INSERT INTO marks VALUES (3)""")
+        send(cluster, "DROP SINK s", "DELETE FROM t WHERE id = 5; UPDATE t SET n = 7", create)
+        send(cluster, "DELETE FROM t WHERE id = 4")
+        equal(server.sql("TABLE notes ORDER BY 1; TABLE marks; TABLE w ORDER BY 1").split(), ["1", "2", "3", "1|7", "2|7", "3|7"])
+        for id, statements in {1: ["DELETE FROM t WHERE id = 1"], 2: ["DROP SINK s", "DELETE FROM t", create]}.items():
+            for statement in statements:
+                cluster.run(statement)
+            comes_to(cluster, "s", "waiting", "would delete rows of public.notes")
+            equal(server.sql(f'DELETE FROM notes WHERE "Of" = {id} RETURNING *'), str(id))
+            send(cluster)
+        equal(server.sql("TABLE v UNION ALL TABLE w"), "")
+
+
+def ruled_tables():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM v, total WITH ({postgres_options(server)})"
+        send(cluster, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM t; INSERT INTO t VALUES (1, 10), (2, 20)", create)
+        server.sql("""CREATE TABLE log (n INT); CREATE RULE log AS ON DELETE TO v DO ALSO INSERT INTO log VALUES (old.id);
+            CREATE RULE log AS ON INSERT TO total DO ALSO INSERT INTO log VALUES (new.n)""")
+        send(cluster, "DELETE FROM t WHERE id = 1")
+        equal(server.sql("TABLE log ORDER BY 1").split(), ["1", "20"])
+        send(cluster, "DROP SINK s", "UPDATE t SET n = 5", create)
+        equal(server.sql("TABLE v; TABLE total").split(), ["2|5", "5"])
+
+
+def table_behind_a_view():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM v WITH ({postgres_options(server)})"
+        server.sql("CREATE UNLOGGED TABLE base (id INT PRIMARY KEY, n INT); CREATE VIEW middle AS TABLE base; CREATE VIEW v AS TABLE middle")
+        refused(cluster, create, "55000", "public.base is unlogged")
+        server.sql("ALTER TABLE base SET LOGGED")
+        send(cluster, "INSERT INTO t VALUES (1, 1)", create)
+        server.sql("TRUNCATE base")
+        comes_to(cluster, "s", "waiting", "replaced or emptied")
+        send(cluster, "DROP SINK s", create)
+        equal(server.sql("TABLE base"), "1|1")
+
+
+def retyped_columns():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM w WITH ({postgres_options(server)})"
+        send(cluster, "CREATE MATERIALIZED VIEW w AS SELECT id, n, 0.1::real AS r FROM t; INSERT INTO t VALUES (10, 0)", create)
+        server.sql("ALTER TABLE w ALTER id TYPE NUMERIC(14, 4), ALTER n TYPE NUMERIC(12, 2)")
+        send(cluster, "INSERT INTO t VALUES (2, 2)")
+        send(cluster, "DROP SINK s", create)
+        server.sql("ALTER TABLE w ALTER r TYPE FLOAT8")
+        send(cluster, "INSERT INTO t VALUES (3, 3)")
+        server.sql("VACUUM FULL w")
+        send(cluster, "INSERT INTO t VALUES (4, 4)")
+        equal(server.sql("SELECT count(*) FROM w WHERE r = 0.1::real"), "4")
+        server.sql("ALTER TABLE w ALTER n TYPE BIGINT USING 0")
+        comes_to(cluster, "s", "waiting", "does not hold what was sent")
+
+
 def restored_dump():
     with Postgres() as old, Postgres() as new, cluster_with(workers=1) as cluster:
         sinks = f"""CREATE SINK s FROM v WITH ({postgres_options(old)});
@@ -273,6 +334,18 @@ def rewritten_topic():
         equal(deleted, {1, *range(21, 31)})
         compacted = {(record.key(), record.partition()): record.value() for record in broker.messages("v")}
         equal(sorted(json.loads(key)["id"] for (key, _), value in compacted.items() if value), [*range(1, 21), 99])
+
+
+def respelled_topic():
+    """The keys of the second sink mean those of the first, in other bytes."""
+    with Broker() as broker, cluster_with(workers=1) as cluster:
+        create_topics(broker, 1, "w")
+        cluster.run("INSERT INTO t SELECT id, id FROM generate_series(1, 5) AS s(id)")
+        for rows, key in ((5, "n, id * 1.0 AS k"), (4, "id * 1.0 AS k, n"), (3, "id * 1.00 AS k, n")):
+            view = f"CREATE MATERIALIZED VIEW w AS SELECT {key}, count(*) FROM t WHERE id <= {rows} GROUP BY 1, 2"
+            send(cluster, "DROP MATERIALIZED VIEW IF EXISTS w CASCADE", view, f"CREATE SINK s FROM w WITH ({broker.options('w')})")
+            for meaning in (bytes, lambda key: float(json.loads(key)["k"])):
+                equal(sum(map(bool, {meaning(key): value for _, key, value in broker.records("w")}.values())), rows)
 
 
 def more_partitions():
