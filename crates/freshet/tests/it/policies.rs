@@ -114,6 +114,17 @@ async fn hidden_rows_do_not_make_the_scan_of_a_live_query_too_costly() {
 /// The queries are bound under the old policy, and most get their turns only once the new one is in force.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_that_a_new_policy_overtakes_is_answered_even_without_a_leader() {
+    // On a busy machine a query may arrive only after the leader has died. More time cures that, and no other refusal.
+    for seconds in [0, 1, 4] {
+        if answers_all_overtaken_queries(std::time::Duration::from_secs(seconds)).await {
+            return;
+        }
+    }
+    panic!("queries that came long before the leader died were refused for lack of one");
+}
+
+/// It panics at any reply but the right rows, or a refusal for lack of a leader.
+async fn answers_all_overtaken_queries(head_start: std::time::Duration) -> bool {
     let coordinator_flags = vec!["--failure-timeout=600s".into()];
     let (_directory, mut cluster) =
         cluster(|layout| Layout { workers: 1, gateways: 1, coordinators: 1, coordinator_flags, ..layout }).await;
@@ -133,18 +144,19 @@ async fn a_query_that_a_new_policy_overtakes_is_answered_even_without_a_leader()
     let query = "SELECT max(id + 0 * i) FROM t, generate_series(1, 300000) AS s(i)";
     let ask = |_| tokio::spawn(reply_to(post(&path).bearer_auth(token["token"].as_str().unwrap()).body(query)));
     let replies = Vec::from_iter((0..48).map(ask));
+    tokio::time::sleep(head_start).await;
     write().await;
     let changed = client.sql("ALTER POLICY one ON t USING (id = 2)").await.unwrap().epoch;
     write().await;
     cluster.kill("c1").unwrap();
     cluster.resume("w1").unwrap();
     let mut replies = futures::future::try_join_all(replies).await.unwrap();
-    // On a busy machine a query may arrive only after the leader has died.
-    replies.retain(|reply| !reply["error"]["message"].to_string().contains("no coordinator answers"));
-    assert!(!replies.is_empty());
+    let is_refused = |reply: &mut Value| reply["error"]["message"].to_string().contains("no coordinator answers");
+    let refusals = replies.extract_if(.., is_refused).count();
     for reply in replies {
         assert_eq!(reply["rows"], json!([[if reply["epoch"].as_u64() < Some(changed) { 1 } else { 2 }]]), "{reply}");
     }
+    refusals == 0
 }
 
 async fn reply_to(request: reqwest::RequestBuilder) -> Value {
