@@ -192,7 +192,9 @@ impl Planner for Subscriber {
                         }
                     };
                     grant.may_read_relation(catalog, select.source.into())?;
-                    plans.push(Ok(compile(&grant, &budget, &version, name.clone(), select)?));
+                    let id = grant.claims_filter_id(catalog, (sql, parameters), &select);
+                    let plan = compile(&grant, &budget, &version, name.clone(), select)?;
+                    plans.push(Ok(LivePlan { row_filter_id: id.or(plan.row_filter_id), ..plan }));
                 }
                 let read = plans.iter().flatten().map(|plan| plan.definition.source);
                 for (number, subquery) in grant.policy_subqueries(catalog, read).into_iter().enumerate() {
@@ -235,11 +237,12 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
         key,
         relations,
         vacated_name: None,
+        reads_claims: false,
     })
 }
 
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
-    let LiveSelect { plan, source, columns, declared, key, relations, vacated_name } = select;
+    let LiveSelect { plan, source, columns, declared, key, relations, vacated_name, .. } = select;
     let row_filter = grant.row_filter(&version.catalog, source);
     let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref());
     let mut memory = budget.claim();

@@ -31,6 +31,8 @@ pub struct LiveSelect {
     pub relations: Vec<Relation>,
     /// The name by which the SQL reads the first of them, if that has been renamed since.
     pub vacated_name: Option<String>,
+    /// Whether the subscriber's own query asks for her claims, so that another JWT may get another plan.
+    pub reads_claims: bool,
 }
 
 /// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table is refused. For a
@@ -78,7 +80,16 @@ pub fn bind_live(
         let declared = (0..).zip(&bound.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
         let optimized = optimize(&context, bound.rel, bound.outputs)?;
         let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
-        Ok(LiveSelect { plan: optimized.plan, source, columns, declared, key: optimized.key, relations, vacated_name })
+        Ok(LiveSelect {
+            plan: optimized.plan,
+            source,
+            columns,
+            declared,
+            key: optimized.key,
+            relations,
+            vacated_name,
+            reads_claims: context.reads_claims.get(),
+        })
     };
     let zone = Zone::stored(statement.time_zone());
     on_large_stack(|| in_time_zone(&zone, || with_either_typing(&Parameters::Given(parameters), bind)))

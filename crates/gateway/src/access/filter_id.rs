@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use freshet_plan::Catalog;
+use freshet_protocol::Epoch;
 use freshet_protocol::results::Source;
 use freshet_protocol::row_filters::RowFilterId;
+use freshet_sql::{LiveSelect, Parameter};
+use freshet_uplink::Uplink;
 
 use super::{Grant, PolicyInputs};
 
@@ -25,6 +28,37 @@ impl Grant {
         // Without a subject, those with other filters can't be told from other people.
         let subject = if claims.subject.is_empty() { Err(filter) } else { Ok(&claims.subject) };
         Some(RowFilterId { reader: hasher.hash_one((subject, source, catalog.defined_in(source.into()))), filter })
+    }
+
+    /// As [`Grant::row_filter_id`], for a live query that reads her claims itself. Its plan is then part of the filter.
+    pub(crate) fn claims_filter_id(
+        &self,
+        catalog: &Catalog,
+        (sql, parameters): (&str, &[Parameter]),
+        select: &LiveSelect,
+    ) -> Option<RowFilterId> {
+        let claims = self.claims.as_ref().filter(|_| select.reads_claims)?;
+        let of_policies = self.row_filter_id(catalog, select.source)?;
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let filter = hasher.hash_one((of_policies.filter, &select.plan));
+        let nameless = claims.subject.is_empty().then_some(filter);
+        Some(RowFilterId {
+            reader: hasher.hash_one((of_policies.reader, nameless, sql, format!("{parameters:?}"))),
+            filter,
+        })
+    }
+
+    /// Tells all gateways through which filters a query has read this epoch, since she may follow from there.
+    /// Without a subject, that would only vouch for other people's rows.
+    pub(crate) fn share_filter_uses(&self, uplink: &Uplink, catalog: &Catalog, sources: &[Source], epoch: Epoch) {
+        if self.claims.as_ref().is_none_or(|claims| claims.subject.is_empty()) {
+            return;
+        }
+        let is_stored = |source: Source| catalog.defined_in(source.into()).is_some();
+        let filtered = sources.iter().filter(|source| is_stored(**source) && self.has_row_filter(catalog, **source));
+        let ids = Vec::from_iter(filtered.filter_map(|source| self.row_filter_id(catalog, *source)));
+        let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
+        sealed.into_iter().for_each(|at| uplink.share_filter_uses(&ids, at.time));
     }
 }
 

@@ -322,6 +322,7 @@ impl Session {
             found = find => found?,
             _ = gateway.until_stopped(catalog, std::slice::from_ref(source)) => return None,
         };
+        self.grant.share_filter_uses(&gateway.uplink, catalog, &[*source], at.epoch);
         let (is_small, template) =
             (query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
         let codec = Codec::rows(&select.plan.types);

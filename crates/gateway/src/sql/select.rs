@@ -113,12 +113,15 @@ impl Running {
         pinned: Option<Sealed>,
         moment: Option<&Arc<Moment>>,
     ) -> Result<Rows> {
-        let read = sources(&select.plan).into_iter().map(|(source, _)| source);
-        let (subqueries, query) = (self.grant().policy_subqueries(&version.catalog, read), (select, overlays));
-        if subqueries.is_empty() {
-            return self.select_as_is(version, query, min_epoch, pinned, moment).await;
-        }
-        Box::pin(self.select_as_member((version, &subqueries), query, min_epoch, pinned, moment)).await
+        let read = Vec::from_iter(sources(&select.plan).into_iter().map(|(source, _)| source));
+        let subqueries = self.grant().policy_subqueries(&version.catalog, read.iter().copied());
+        let query = (select, overlays);
+        let rows = match subqueries.is_empty() {
+            true => self.select_as_is(version, query, min_epoch, pinned, moment).await?,
+            false => Box::pin(self.select_as_member((version, &subqueries), query, min_epoch, pinned, moment)).await?,
+        };
+        self.grant().share_filter_uses(&self.gateway().uplink, &version.catalog, &read, rows.epoch);
+        Ok(rows)
     }
 
     /// As [`Running::select`], with what the grant already knows of its policies' subqueries.

@@ -187,7 +187,10 @@ impl Session {
 
     /// Keeps a plan from having an earlier `now()` than the session's defaults have had, which is ahead of the epochs.
     pub(super) async fn pass_time_of_defaults(&mut self, plan: &Plan) {
-        let Some(time) = self.time_of_defaults.filter(|_| crate::rest::reads_now(plan)) else { return };
+        let Some(time) = self.time_of_defaults.filter(|_| self.snapshot().is_none() && crate::rest::reads_now(plan))
+        else {
+            return;
+        };
         let passed =
             self.gateway.uplink.until(|cluster| cluster.newest().filter(|it| cluster.current_until(it) >= time));
         if let Ok(sealed) = timeout(PRESENT_AGE_MAX, passed).await {

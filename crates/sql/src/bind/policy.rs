@@ -165,6 +165,7 @@ impl Binder<'_> {
             key: None,
             relations: vec![source.into()],
             vacated_name: None,
+            reads_claims: false,
         })
     }
 
@@ -176,6 +177,7 @@ impl Binder<'_> {
                 Ok(Some(self.any_reader.map_or_else(|| text(reader.role), Var::expr)))
             }
             ("current_setting", [setting] | [setting, _]) if is_claims_setting(setting) => {
+                self.context.reads_claims.set(true);
                 Ok(Some(self.any_reader.map_or_else(|| reader.claims.map_or(null(Type::Text), text), Var::expr)))
             }
             ("current_setting", _) if self.is_policy => Err(Error::unsupported("another setting in a policy")

@@ -74,6 +74,8 @@ pub struct Context<'a> {
     pub asks_for_types: Cell<bool>,
     /// What `now()` is in a write whose defaults read it too. Otherwise it is the time of the epoch that is read.
     pub fixed_now: Cell<Option<freshet_protocol::Timestamp>>,
+    /// Whether anything that has been bound asks for the reader's claims.
+    pub reads_claims: Cell<bool>,
     /// The uses of parameters, if the statement is only bound to find those.
     pub trial: Option<std::rc::Rc<RefCell<crate::bind::Trial>>>,
     next_id: Cell<usize>,
@@ -92,6 +94,7 @@ impl<'a> Context<'a> {
             has_deferred: Cell::new(false),
             asks_for_types: Cell::new(false),
             fixed_now: Cell::new(None),
+            reads_claims: Cell::new(false),
             trial: None,
             next_id: Cell::new(0),
         }

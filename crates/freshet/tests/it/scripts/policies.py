@@ -475,6 +475,22 @@ def renewals():
                 held = next(subscribe(old, views=view))["epoch"]
                 admin("INSERT INTO t VALUES (1, 1), (2, 2)")
                 assert next(subscribe(new, views=view, after=held))["type"] == kind, (condition, change, has_other_tab)
+    live_query_over_claims_and_resume_from_select()
+
+
+def live_query_over_claims_and_resume_from_select():
+    for turn, (change, kind) in enumerate([({"jti": "other"}, "delta"), ({"port": 2}, "snapshot")]):
+        for query in [f"SELECT * FROM t WHERE {OWN_PORT}", "TABLE v0", "SELECT * FROM v0 WHERE id = 1"]:
+            claims, interest = {"sub": f"reader {turn} {len(query)}", "port": 1}, {"query.q": query}
+            old, new = sign(**claims), sign(**claims | change, exp=time.time() + 900)
+            if kind == "snapshot":
+                next(subscribe(new, **interest))
+            admin("DELETE FROM t")
+            selected = call(old, "/v1/sql", query)[1]
+            assert selected["rows"] == []
+            held = (next(subscribe(old, **interest)) if OWN_PORT in query else selected)["epoch"]
+            admin("INSERT INTO t VALUES (1, 1), (2, 2)")
+            assert next(subscribe(new, after=held, **interest))["type"] == kind, (query, change)
 
 
 publish(KEYS)
