@@ -6,8 +6,8 @@
 
 **Cause.** The request was committed before the streamed rows were read.
 
-**Fix.** The query runs to its end before the commit.
+**Fix.** The query runs to its end before the commit, and its rows are held for the reply.
 
-**Cost.** Under `REPEATABLE READ` its rows must fit into the memory for statements.
+**Cost.** Those rows must fit into the gateway's memory.
 
 **Tests.** `failing_last_query_leaves_writes`, in `crates/serve/tests/it/migrations.rs`.

@@ -11,7 +11,6 @@ mod failure;
 mod fair;
 pub(crate) mod forks;
 mod history;
-mod last_query;
 mod locks;
 pub(crate) mod members;
 mod order;

@@ -53,8 +53,17 @@ impl Session {
         self.commit().await
     }
 
+    /// Commits the transaction whose last statement has begun to give these rows. That runs to its end first, since its
+    /// error must undo the transaction.
+    async fn commit_after(&mut self, mut rows: super::Rows) -> Result<super::Rows> {
+        rows.find_all().await?;
+        self.commit().await?;
+        rows.epoch = self.min_epoch;
+        Ok(rows)
+    }
+
     /// The request's queries still have the values of `SET LOCAL`.
-    pub(super) async fn commit_keeping_settings(&mut self) -> Result<()> {
+    async fn commit_keeping_settings(&mut self) -> Result<()> {
         let settings = self.settings.clone();
         self.commit().await?;
         self.settings.take_values(settings);
@@ -152,9 +161,7 @@ impl Session {
         match outcome {
             // A client passes the reply's epoch on, to read what the request has written.
             Outcome::Done { rows, .. } => self.commit().await.map(|()| Outcome::Done { epoch: self.min_epoch, rows }),
-            Outcome::Rows(rows) => {
-                Ok(Outcome::Rows(Box::pin(self.commit_after(&statements[*position], *rows)).await?.into()))
-            }
+            Outcome::Rows(rows) => Ok(Outcome::Rows(Box::pin(self.commit_after(*rows)).await?.into())),
         }
     }
 }

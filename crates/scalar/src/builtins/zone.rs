@@ -24,7 +24,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "date_trunc in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "least truncated to"(field: Word<Field>, start: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.least_truncated_to(field, start)?;
-    partial "checked zone"(zone: Parsed<CheckedZone>) -> Text = zone.0.name().to_owned();
+    partial "checked zone"(zone: Parsed<CheckedZone>) -> Text = zone.0.clone();
     partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
     partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
         field.of_timestamp(zone.to_local_for(field, at)?)?.map(BigDecimal::from);
@@ -78,15 +78,17 @@ impl FromStr for Zone {
     }
 }
 
-/// A zone that a new statement may use.
+/// The name of a zone that a new statement may use. That of no zone passes, since its function fails for it only if the
+/// time is not NULL.
 #[derive(Clone)]
-struct CheckedZone(Zone);
+struct CheckedZone(String);
 
 impl FromStr for CheckedZone {
     type Err = Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        name.parse().and_then(Zone::checked).map(Self)
+        name.parse().ok().map(Zone::checked).transpose()?;
+        Ok(Self(name.to_owned()))
     }
 }
 

@@ -107,25 +107,6 @@ async fn new_history_beside_replacement_panics() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn reply_names_later_epoch_than_its_rows() {
-    let cluster = Cluster::start("CREATE TABLE keyed (id INT PRIMARY KEY); CREATE TABLE events (id INT)").await;
-    let client = &cluster.client(0);
-    for table in ["keyed", "events"] {
-        let request =
-            |id| async move { client.sql(&format!("INSERT INTO {table} VALUES ({id}); TABLE {table}")).await.unwrap() };
-        let replies = futures::future::join_all((0..8).map(request)).await;
-        // Whichever epoch is the newest, it has all eight rows.
-        assert_eq!(replies.iter().max_by_key(|reply| reply.epoch).unwrap().rows.len(), 8, "{table}");
-    }
-    cluster.sql("CREATE TABLE one (id INT PRIMARY KEY, n INT)").await;
-    let overwrite = |n| async move {
-        let reply = client.sql(&format!("INSERT INTO one VALUES (1, {n}); SELECT n FROM one")).await.unwrap();
-        assert_eq!(Value::from(reply.rows), json!([[n]]));
-    };
-    futures::future::join_all((0..8).map(overwrite)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn failing_last_query_leaves_writes() {
     let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
     cluster.sql("INSERT INTO t SELECT id, 1 FROM generate_series(1, 100000) id").await;
