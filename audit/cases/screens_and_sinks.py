@@ -1,0 +1,122 @@
+"""Sinks of events that wait without cause or leave out what a screen has shown, and queries that fail without cause."""
+
+import os
+import subprocess
+
+import psycopg
+import rig
+from connectors_rig import Http, have_sent, sinks
+from rig import CONTROL, Cluster, bug, main, until
+
+TABLE = "CREATE TABLE t (id INT PRIMARY KEY, n INT, note TEXT)"
+
+
+def ids_sent(hook):
+    return [event["data"]["after"]["id"] for event in dict(hook.posts).values() if event["data"]["after"]]
+
+
+def evidence(cluster, hook):
+    sink = sinks(cluster)["s"]
+    return f"the webhook has the ids {ids_sent(hook)}, and the sink is {sink['state']}: {sink['problem']}"
+
+
+def send_alerts(cluster, hook, definition):
+    cluster.run(f"{TABLE}; CREATE MATERIALIZED VIEW alerts {definition}")
+    cluster.run(f"CREATE SINK s FROM alerts WITH (webhook_url = '{hook.url}')")
+    assert have_sent(cluster)
+
+
+def show_and_delete(cluster, *keys):
+    for key in keys:
+        cluster.run(f"INSERT INTO t VALUES ({key}, 1)")
+        assert [key] in cluster.run("SELECT id FROM alerts", timeout=60)
+        cluster.run(f"DELETE FROM t WHERE id = {key}")
+    cluster.run("SELECT id FROM alerts", timeout=60)
+
+
+@bug
+def mended_row_holds_sink():
+    """One row gets a value that fails, and is set back. No other row changes, so the net change has every row that did not
+    fail, and the manual says that the sink goes on. It waits for an operator, and sends no later alert."""
+    with Http() as hook, Cluster(workers=1) as c:
+        send_alerts(c, hook, "AS SELECT id, 12 / n AS share FROM t")
+        for row in ["1, 1", "1, 2" if CONTROL else "1, 0", "1, 1", "2, 1"]:
+            c.run(f"INSERT INTO t VALUES ({row})")
+        have_sent(c, 10)
+        return 2 not in ids_sent(hook), evidence(c, hook)
+
+
+@bug
+def sound_row_with_null_counts_as_failed():
+    """A sound row whose note is NULL comes and goes together with a row that fails. The sink goes on without its alert, where
+    the manual has it wait. With a note, it does wait."""
+    with Http() as hook, Cluster(workers=1) as c:
+        send_alerts(c, hook, "AS SELECT id, note FROM t WHERE 12 / n > 1")
+        note = "'b'" if CONTROL else "NULL"
+        for statement in [f"INSERT INTO t VALUES (1, 0, 'a'), (2, 1, {note})", "DELETE FROM t", "INSERT INTO t VALUES (3, 1, 'c')"]:
+            c.run(statement)
+        have_sent(c, 10)
+        return ids_sent(hook) == [3], evidence(c, hook)
+
+
+@bug
+def upgrade_during_error_holds_sink():
+    """A view is in error when its store, which the binary in FRESHET_FORMAT_3 wrote in format 3, is upgraded. The bad row is then deleted.
+    The net change has every event and nothing was stopped, but the sink waits for an operator."""
+    new, rig.options.bin = rig.options.bin, rig.options.bin if CONTROL else os.environ["FRESHET_FORMAT_3"]
+    try:
+        with Http() as hook, Cluster(workers=1) as c:
+            send_alerts(c, hook, "AS SELECT id, n FROM t WHERE 12 / n > 1")
+            c.run("INSERT INTO t VALUES (1, 0)")
+            assert until(lambda: sinks(c)["s"]["state"] == "waiting", 30)
+            for name in c.nodes:
+                c.kill(name)
+            rig.options.bin = new
+            subprocess.run([new, "upgrade", "--store", c.store], env=c.environment, check=True, capture_output=True, timeout=60)
+            c.restart()
+            assert c.settles(60)
+            c.run("DELETE FROM t"), c.run("INSERT INTO t VALUES (2, 1)")
+            have_sent(c, 20)
+            return 2 not in ids_sent(hook), evidence(c, hook)
+    finally:
+        rig.options.bin = new
+
+
+@bug
+def other_pools_alerts_are_not_sent():
+    """A view is in two pools, and the one that has its sink is away past `max_lag`. The other shows alerts that come and go.
+    The sink never sends them, although the log has kept their epochs."""
+    with Http() as hook, Cluster(workers=1) as c:
+        c.add("worker", "a1", "--pool", "a"), c.add("worker", "b1", "--pool", "b")
+        assert c.settles(60)
+        send_alerts(c, hook, "WITH (pool = 'a, b') AS SELECT id, n FROM t")
+        c.kill("a1")
+        if not CONTROL:
+            c.run("ALTER POOL a SET (max_lag = '1 second')"), c.run("INSERT INTO t VALUES (50, 1)")
+            assert until(lambda: "too far behind" in c.log("c1"), 60)
+            c.run("ALTER POOL a SET (max_lag = '1 hour')")
+        show_and_delete(c, 1, 2, 3)
+        c.start("a1")
+        assert c.settles(60)
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE"), c.run("INSERT INTO t VALUES (99, 1)")
+        assert have_sent(c), sinks(c)
+        return not {1, 2, 3} <= set(ids_sent(hook)), evidence(c, hook)
+
+
+@bug
+def namesake_fails_transaction():
+    """A transaction with DDL reads `t`. It fails with 40001 because somebody has created a table of that name in a schema that
+    is not on its path. The same happens if they drop or replace a plain view over `t` that it does not read."""
+    with Cluster(workers=1) as c, psycopg.connect(c.dsn()) as link:
+        c.run(f"{TABLE}; CREATE SCHEMA tenant")
+        link.execute("CREATE TABLE own (n INT)")
+        c.run(f"CREATE TABLE tenant.{'u' if CONTROL else 't'} (n INT)"), c.run("INSERT INTO t VALUES (1, 1)")
+        try:
+            rows = link.execute("SELECT count(*) FROM t").fetchall()
+        except psycopg.errors.SerializationFailure as error:
+            return True, str(error).splitlines()[0]
+        return False, f"it read {rows}"
+
+
+if __name__ == "__main__":
+    main()
