@@ -752,6 +752,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3365](3365-a-standby-went-on-from-an-older-copy.md) A standby went on from an older copy of the store
 - [3366](3366-another-cluster-deleted-the-bookmark.md) Another cluster's worker deleted a coordinator's bookmark
 - [3367](3367-up-ended-beside-an-added-worker.md) `freshet up` ended its cluster if a worker had been added by hand
+- [3368](3368-ci-runs-the-mended-cases.md) CI runs the cases of mended bugs
+- [3369](3369-what-the-fixes-cost-in-throughput.md) What the first fixes cost in throughput
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
@@ -801,6 +803,12 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3529](3529-a-wider-type-alters-no-value.md) A wider type alters no value
 - [3530](3530-a-renewed-token-keeps-its-views.md) A renewed token keeps its views
 - [3531](3531-two-first-sinks-take-turns.md) Two first sinks take turns
+- [3532](3532-a-rewrite-deleted-respelled-keys.md) A rewrite deleted respelled keys
+- [3533](3533-a-snapshot-cascaded-to-users-rows.md) A snapshot cascaded to the user's rows
+- [3534](3534-a-rule-stopped-a-sink.md) A rule stopped a sink
+- [3535](3535-a-wider-column-stopped-a-sink.md) A wider column stopped a sink
+- [3536](3536-a-view-hid-an-emptied-table.md) A view hid an emptied table
+- [3537](3537-an-old-receipt-still-proves-nothing.md) An old receipt still proves nothing
 - [3550](3550-kafka-keys-were-guessed-one-at-a-time.md) Kafka keys were guessed one at a time
 - [3551](3551-a-foreign-key-deleted-a-row.md) The tombstone of a customer deleted an order
 - [3552](3552-latest-skipped-records.md) `kafka_start = 'latest'` skipped records that were sent after the reply
@@ -820,6 +828,11 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3566](3566-two-publications-split-transactions.md) Two publications at one URL split transactions
 - [3567](3567-a-new-expiry-made-a-large-value-null.md) A new expiry made a large value NULL
 - [3568](3568-a-foreign-object-key-deleted-a-row.md) A foreign key that had the column's name deleted a row
+- [3575](3575-an-upgraded-table-refused-its-records.md) An upgraded Kafka table refused its records
+- [3576](3576-quoted-uuid-keys-were-refused.md) Keys that were UUIDs in JSON were refused
+- [3577](3577-a-sink-skipped-the-writes-during-a-copy.md) A sink without a snapshot skipped the writes during a copy
+- [3578](3578-an-imported-sink-did-not-await-its-copy.md) An imported sink did not wait for its copy
+- [3579](3579-a-policy-read-an-uncopied-column.md) A policy read an uncopied column as NULL
 - [3600](3600-old-name-reads-moved-view.md) A token read a view under a name that it once had
 - [3601](3601-insert-overwrites-hidden-row.md) A token replaced and deleted rows that its policy hid
 - [3602](3602-policy-misses-own-writes.md) A policy's subquery did not see the transaction's own writes
@@ -842,6 +855,15 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3619](3619-surplus-parameter-is-ignored.md) A surplus parameter was ignored
 - [3620](3620-cursor-shows-rolled-back-rows.md) A cursor showed rows that were rolled back
 - [3621](3621-revoked-token-gets-403.md) A revoked token got 403
+- [3622](3622-default-now-overwrites-other-inserts.md) Inserts with `DEFAULT now()` in their key replaced each other
+- [3623](3623-stream-outlasts-grant-of-withheld-view.md) A stream outlasted the grant of a withheld view
+- [3624](3624-grant-of-withheld-view-cannot-be-revoked.md) The grant of a withheld view could not be revoked
+- [3625](3625-reload-opens-withheld-view.md) Reloading a table opened the withheld views over it
+- [3626](3626-two-renames-of-plain-views-discard-history.md) Two renames of plain views discarded a history
+- [3627](3627-two-schema-renames-discard-history.md) Two renames of schemas discarded a history
+- [3628](3628-swap-to-plain-view-discards-history.md) A swap to a plain view discarded a history
+- [3629](3629-live-query-over-claims-mixes-rows.md) A live query over the claims mixed the rows of two JWTs
+- [3630](3630-resume-from-select-mixes-rows.md) Following from a `SELECT` mixed the rows of two JWTs
 - [3650](3650-a-series-took-a-missing-columns-frontier.md) A series over a join took the frontier of a missing column
 - [3651](3651-local-days-are-not-in-order.md) Local days are not in order
 - [3652](3652-a-frame-of-days-missed-rows.md) A frame of days missed rows where the clocks change
@@ -854,6 +876,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3659](3659-an-imported-view-kept-its-faults.md) An imported view kept its faults, even when it was replaced
 - [3660](3660-an-imported-alias-became-an-as-of-join.md) An imported alias became an as-of join
 - [3661](3661-a-failing-constant-beside-null-is-left-open.md) SQL leaves a failing constant beside a NULL open
+- [3662](3662-a-null-time-failed-for-its-zone.md) A NULL time failed for its zone
 - [3700](3700-repeated-migration-erases-update.md) A repeated migration erased an update
 - [3701](3701-transaction-with-ddl-passes-new-check.md) A transaction with DDL passed a new check
 - [3702](3702-truncate-before-copy-loses-batch.md) A TRUNCATE before the copy lost a batch
