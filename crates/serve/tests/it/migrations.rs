@@ -2,7 +2,7 @@
 
 use freshet_client::Token;
 use futures::TryStreamExt;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::cluster::Cluster;
 use crate::sessions::Scene;
