@@ -17,7 +17,7 @@ Even a join can store a failed row and pair it later. That left only views witho
 ## A wrong guess
 We took failed rows to be absent from a view. But an expression that fails in a projection gives NULL, so the bad row itself came and went, and made the sink wait in `other_views_error_loses_inserts`.
 A row with a NULL that comes with the error and goes with it now gets the epochs named, and does not hold the sink.
-The review of this fix then found that a row which fails and is set back to its old value held a sink of changes. Its return no longer counts, and `sink_gaps::mended_row_holds_sink` tests that.
+The review of this fix then found that a row which fails and is set back to its old value held a sink of changes. Its return no longer counts, and `sink_gaps::mended_row_holds_sink` tests that. Both rules were guesses, and [have been replaced](3460-a-sink-guessed-which-rows-had-failed.md).
 
 ## Cost
 A sink of events over a busy view needs a statement after most errors, and its backlog grows until then. An error's changes are read three times. Each named gap takes one version of the catalog, and `Sink::nettings` is new in format 4.

@@ -6,6 +6,7 @@ With CONTROL=1, views are replaced only by CREATE OR REPLACE or a swap of schema
 import collections
 import os
 import random
+import re
 import time
 
 import pyarrow.parquet
@@ -24,6 +25,15 @@ QUERIES = {
     "b": ["SELECT g AS k, (n % 3)::bigint AS x FROM public.t", "SELECT g AS k, (10 / n)::bigint AS x FROM public.t UNION ALL SELECT id, n FROM public.d",
           "SELECT a.g AS k, b.n::bigint AS x FROM public.t a JOIN public.d b ON b.id = a.g"],
 }
+
+
+def is_due(problem, errors, readings):
+    """Whether a sink names an error, only errors that may have been, and no epoch at which its view was read."""
+    named = [(view, cause, int(first), int(last)) for view, cause, first, last in re.findall(r'"prod\.(\w)" was ([a-z ]+) at the epochs (\d+) to (\d+)', problem)]
+    were_errors = [any(since <= last and first <= upto for since, upto in errors) for _, cause, first, last in named if "error" in cause]
+    was_read = any(view == read and first <= epoch <= last for view, _, first, last in named for read, epoch, _ in readings)
+    # A full list joins its last gaps.
+    return bool(were_errors) and all(were_errors) and (len(named) >= 16 or not was_read)
 
 
 @bug
@@ -67,7 +77,8 @@ def destinations_differ_from_views():
                     pass
                 time.sleep(0.1)
 
-        threads = [spawn(write), spawn(read)]
+        # The spans of epochs in which the row that fails may have been there.
+        threads, errors = [spawn(write), spawn(read)], []
         while time.time() < end:
             name, node, number = dice.choice("vwb"), dice.choice(list(c.nodes)), sum(done.values())
             query, sink = dice.choice(QUERIES[name]), dice.choice(["pg", "hook", "topic", "adds", "file_w"])
@@ -81,14 +92,17 @@ def destinations_differ_from_views():
             }
             step = dice.choice([*steps, *(["kill", "kill", "freeze", "postgres"] if FAULTS else [])])
             step = "replace" if CONTROL and step in ("again", "rename") else step
+            errors += [[c.acknowledged, 1 << 62]] * (step == "error")
             if step == "kill":
                 c.kill(node), time.sleep(dice.random() * 2), c.start(node)
             elif step == "freeze":
                 c.pause(node), time.sleep(dice.random() * 7), c.wake(node)
             elif step == "postgres":
                 pg.crash(), pg.start()
-            elif not sql(steps[step]):
+            elif not (reply := sql(steps[step])):
                 step += " failed"
+            elif step.startswith("mend") and not done["error failed"]:
+                errors = [[since, min(upto, reply["epoch"])] for since, upto in errors]
             elif step == "rename" and dice.random() < 0.7:
                 sql(f"DROP MATERIALIZED VIEW prod.old{number}")
             done[step] += 1
@@ -101,7 +115,8 @@ def destinations_differ_from_views():
         # A sink of events waits after an error that may hide rows, until it is told to go on.
         for _ in range(30):
             for name, sink in sinks(c).items():
-                if "events may be missing" in (sink["problem"] or ""):
+                if name not in ("pg", "topic") and "events may be missing" in (sink["problem"] or ""):
+                    faults += [f"{name} waits without cause: {sink['problem']}"] * (not is_due(sink["problem"], errors, readings))
                     c.run(f"ALTER SINK {name} RESUME")
             if have_sent(c, 3):
                 break
@@ -109,15 +124,17 @@ def destinations_differ_from_views():
             return True, f"sinks are stuck: {sinks(c)}"
         final = {name: sorted(c.run(f"SELECT k, x FROM prod.{name}")) for name in QUERIES}
         files = {name: [row for path in sorted((c.folder / name).glob("*.parquet")) for row in pyarrow.parquet.read_table(path).to_pylist()] for name in QUERIES}
+        hooked = [{**it["data"][side], "_epoch": it["data"]["epoch"], "_diff": diff}
+                  for it in dict(hook.posts).values() for side, diff in [("before", -1), ("after", 1)] if it["data"][side]]
         for kind, seen in {"SELECT": readings + [(name, 1 << 62, rows) for name, rows in final.items()], "PostgreSQL": tables}.items():
-            for view, events in files.items():
+            for view, destination, events in [("v", "webhooks", hooked), *((view, "files", events) for view, events in files.items())]:
                 bag, at = collections.Counter(), 0
                 for _, epoch, rows in sorted((it for it in seen if it[0] == view), key=lambda it: it[1]):
                     while at < len(events) and events[at]["_epoch"] <= epoch:
                         bag[events[at]["k"], events[at]["x"]] += events[at]["_diff"]
                         at += 1
                     if bag != collections.Counter(map(tuple, rows)):
-                        faults.append(f"{kind} and the files of {view} differ at {epoch}")
+                        faults.append(f"{kind} and the {destination} of {view} differ at {epoch}")
         for name, events in files.items():
             ids = [it["_id"] for it in events]
             faults += [f"ids of {name} are out of order"] * (ids != sorted(set(ids)))

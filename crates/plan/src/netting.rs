@@ -1,6 +1,8 @@
 //! The record of the epochs for which a sink of events has only a net change.
 
-use freshet_protocol::backlog::GapCause;
+use std::collections::BTreeSet;
+
+use freshet_protocol::backlog::{BacklogId, GapCause};
 use freshet_protocol::{Epoch, PublicEpoch};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,8 @@ pub struct Nettings {
     pub named: Vec<Netting>,
     /// No gap that ends by this epoch is named again.
     judged: Epoch,
+    /// The backlogs whose views have ever been in a second pool, which may have shown the epochs that the sink's pool lacks.
+    pub shown_elsewhere: BTreeSet<BacklogId>,
 }
 
 /// Epochs at which a view had no answer, and whose events may therefore be missing.
@@ -49,7 +53,7 @@ impl Nettings {
         let describe = |Netting { view, first, last, cause, .. }: &Netting| {
             let state = match cause {
                 GapCause::Stop => "was stopped",
-                GapCause::Error => "was in error",
+                GapCause::Error | GapCause::BadRow => "was in error",
                 GapCause::Incomplete => "was being built",
                 GapCause::Mixed => "was in error or stopped",
             };

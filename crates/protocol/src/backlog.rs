@@ -113,13 +113,22 @@ pub enum GapCause {
     Error,
     /// Some epochs were computed and can't be read, as when a view in error is stopped.
     Mixed,
+    /// As `Error`, and the changes of its first epoch are known to be those of the one written row that caused it.
+    BadRow,
 }
 
 impl GapCause {
-    /// The cause of a gap that has had both.
+    /// Whether the view was in error, and never stopped.
+    pub fn is_error(self) -> bool {
+        matches!(self, GapCause::Error | GapCause::BadRow)
+    }
+
+    /// The cause of a gap that has had this one, and then the other.
     #[must_use]
     pub fn and(self, other: GapCause) -> GapCause {
         match (self, other) {
+            (GapCause::Incomplete | GapCause::Error, GapCause::BadRow) => GapCause::Error,
+            (GapCause::BadRow, GapCause::Error) => GapCause::BadRow,
             (GapCause::Incomplete, cause) | (cause, GapCause::Incomplete) => cause,
             _ if self == other => self,
             _ => GapCause::Mixed,

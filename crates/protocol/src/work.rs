@@ -115,7 +115,7 @@ pub struct Work {
     pub kept_versions: InputAfter,
     pub inputs: Vec<Input>,
     /// In one worker's share: the [`Work::rows_by_table`] of all shares together, by which few rows are pooled on few workers.
-    /// It is empty in the log, and if the rows are costly.
+    /// It is empty in the log. If the rows are costly, it has only the tables with a single one, which backlogs ask for.
     pub table_rows: Vec<(TableId, u64)>,
     /// The [forks](crate::fork) that skip it.
     pub skipped_by: crate::fork::Skippers,

@@ -103,7 +103,8 @@ impl Shares {
     pub fn split(&self, work: &Work) -> Vec<Work> {
         let reader_rows = work.reader_rows.map_or(u64::MAX, u64::from).min(READER_ROWS_MIN);
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs), !work.epoch.0, reader_rows);
-        let table_rows = if reader_rows < READER_ROWS_MIN { Vec::new() } else { work.rows_by_table() };
+        let mut table_rows = work.rows_by_table();
+        table_rows.retain(|(_, rows)| reader_rows == READER_ROWS_MIN || *rows == 1);
         let share = |((inputs, old), rank)| Work {
             table_rows: table_rows.clone(),
             leaps: work.leaps.clone(),

@@ -10,6 +10,7 @@
 //! A view that has only lost its name goes on changing. The backlog gets its changes until the switch, which then works out
 //! all differences at once.
 
+mod bad_row;
 mod gaps;
 mod queue;
 mod read;
@@ -25,6 +26,7 @@ use freshet_rows::Changes;
 use freshet_state::{Key, State};
 use serde::{Deserialize, Serialize};
 
+use self::bad_row::cause_of_error;
 use self::gaps::Gaps;
 use self::queue::{Head, Kind, Queues};
 pub use self::read::answer;
@@ -227,7 +229,14 @@ impl Backlogs {
 
     /// Ends an epoch, once its errors are known. It switches to the views that are `born` with it, since readers have those at
     /// this very epoch, and notes which views have no answer. No later epoch has begun if any view is born.
-    pub fn end_epoch(&mut self, circuit: &Circuit, state: &mut State, at: (Epoch, Timestamp), born: &BTreeSet<ViewId>) {
+    pub fn end_epoch(
+        &mut self,
+        circuit: &Circuit,
+        state: &mut State,
+        at: (Epoch, Timestamp),
+        born: &BTreeSet<ViewId>,
+        table_rows: &[(TableId, u64)],
+    ) {
         for backlog in &mut self.all {
             let is_new = |view| backlog.following.rows != Some(circuit.vertices[circuit.sinks[view]].node);
             let is_copied = !circuit.catalog.copies.awaited_by.contains(&backlog.view);
@@ -240,9 +249,14 @@ impl Backlogs {
             }
             let entries = Ledger::open(state, at.0).timelines.between(backlog.view, at.0, at.0);
             let is_in_error = entries.into_iter().flatten().any(|entry| entry.cause.is_some());
+            let switch = backlog.following.switch.filter(|switch| switch.epoch == at.0);
+            let error = is_in_error.then(|| match switch {
+                Some(_) => GapCause::Error,
+                None => cause_of_error(circuit, backlog.view, table_rows),
+            });
             let mut gaps = Gaps::open(state.tables(node_of_gaps(backlog.id), at.0));
-            gaps.note(at, backlog.absence.or(is_in_error.then_some(GapCause::Error)));
-            if backlog.following.switch.is_some_and(|switch| switch.repartitions && switch.epoch == at.0) {
+            gaps.note(at, backlog.absence.or(error));
+            if switch.is_some_and(|switch| switch.repartitions) {
                 gaps.note_repartition(at);
             }
             gaps.delete(backlog.sent);

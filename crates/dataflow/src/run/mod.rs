@@ -173,7 +173,9 @@ impl<'a> Run<'a> {
             // Only sinks and tables run in this stage, and they raise no errors.
             Ledger::open(state, epoch).close_step(circuit, self.flight, &errors)?;
             if self.flight.is_ending() {
-                circuit.backlogs.borrow_mut().end_epoch(circuit, state, (epoch, self.flight.time), &self.flight.births);
+                let Flight { time, births, table_rows, has_earlier_steps, .. } = &*self.flight;
+                let table_rows = if *has_earlier_steps { &[] } else { &table_rows[..] };
+                circuit.backlogs.borrow_mut().end_epoch(circuit, state, (epoch, *time), births, table_rows);
             }
             return Ok(());
         }

@@ -108,7 +108,7 @@ impl Route {
 /// What is known so far of why no team has this epoch. A team that runs the view knows best.
 fn cause_of_wait(holders: &[Holder], epoch: Epoch) -> GapCause {
     let mut causes = holders.iter().filter_map(|holder| Some(holder.gap_at(epoch)?.cause));
-    causes.find(|cause| matches!(cause, GapCause::Incomplete | GapCause::Error)).unwrap_or(GapCause::Stop)
+    causes.find(|cause| *cause == GapCause::Incomplete || cause.is_error()).unwrap_or(GapCause::Stop)
 }
 
 /// A gap of the team that is read across it, with what the other teams know of those epochs.
@@ -116,9 +116,9 @@ fn crossed(holders: &[Holder], gap: Gap, is_hop: bool) -> Gap {
     let mut others = holders.iter().flat_map(|holder| &holder.survey.gaps);
     let overlaps = |other: &Gap| other.contains(gap.start) || gap.contains(other.start);
     let hides_changes = match gap.cause {
-        GapCause::Error => is_hop,
+        GapCause::Error | GapCause::BadRow => is_hop,
         GapCause::Incomplete | GapCause::Stop | GapCause::Mixed => {
-            others.any(|other| matches!(other.cause, GapCause::Error | GapCause::Mixed) && overlaps(other))
+            others.any(|other| (other.cause.is_error() || other.cause == GapCause::Mixed) && overlaps(other))
         }
     };
     Gap { cause: if hides_changes { GapCause::Mixed } else { gap.cause }, ..gap }

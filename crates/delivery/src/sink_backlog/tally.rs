@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use freshet_rows::Changes;
-use freshet_rows::lookup::NULL;
 
-use super::{BacklogError, BacklogReader, key_writer, layout_of};
+use super::{BacklogError, BacklogReader, key_writer};
 
-/// Beyond this size, the rows that may have failed are not remembered, and so count as sound ones.
-const FAILED_BYTES_MAX: usize = 16 << 20;
+/// One written row changes no more rows than this: it leaves one group, and enters another. Others never count as undone.
+const FIRST_ROWS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Tally {
@@ -16,12 +15,10 @@ pub struct Tally {
     /// The events that are inserts or updates.
     pub new_rows: u128,
     pub inserts: u128,
-    /// The new rows that have a NULL, came with the first epoch, and went with the last. If those are the epochs in which an error
-    /// began and ended, that is the trace of the rows that failed, since an expression that fails gives NULL.
-    /// So are the rows that went with the first epoch, and are back unchanged with the last.
-    pub failed_rows: u128,
-    /// Those of the former whose keys came and went with them.
-    pub failed_inserts: u128,
+    /// The new rows that came with the first epoch and went with the last, or went with the first and are back with the last.
+    pub undone_rows: u128,
+    /// Those of them whose keys came and went with them.
+    pub undone_inserts: u128,
 }
 
 /// What one epoch does to one key. Only a view without a key has several copies, and those are equal.
@@ -35,10 +32,9 @@ impl BacklogReader<'_> {
     /// Reads all of its epochs.
     pub async fn tally(mut self) -> Result<Tally, BacklogError> {
         let (mut tally, first, last) = (Tally::default(), self.unread.after.next(), self.upto);
-        let (layout, columns, write_key) = (layout_of(self.view), self.view.columns.len(), key_writer(self.view));
-        let has_null = |row: &[u8]| (0..columns).any(|column| layout.field(row, column) == NULL);
-        let (mut suspects, mut suspect_bytes) = (BTreeMap::<Vec<u8>, (u128, u128)>::new(), 0);
-        let mut hidden = BTreeMap::<Vec<u8>, u128>::new();
+        let write_key = key_writer(self.view);
+        // For each row of the first epoch and whether it came: its copies, and how many of those were no updates.
+        let mut of_first = BTreeMap::<(Vec<u8>, bool), (u128, u128)>::new();
         while let Some(piece) = self.next().await? {
             let mut by_key = BTreeMap::<Vec<u8>, Change>::new();
             for (row, count) in piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
@@ -53,18 +49,16 @@ impl BacklogReader<'_> {
                 tally.events += went.max(came);
                 tally.new_rows += came;
                 tally.inserts += inserts;
-                if piece.span.upto == first && went > 0 && suspect_bytes < FAILED_BYTES_MAX {
-                    hidden.insert(old.to_vec(), went);
-                    suspect_bytes += old.len() + size_of::<(Vec<u8>, u128)>();
-                } else if let Some(copies) = hidden.get(new).filter(|_| piece.span.upto == last) {
-                    tally.failed_rows += came.min(*copies);
-                }
-                if piece.span.upto == first && came > 0 && has_null(new) && suspect_bytes < FAILED_BYTES_MAX {
-                    suspects.insert(new.to_vec(), (came, inserts));
-                    suspect_bytes += new.len() + size_of::<(Vec<u8>, u128, u128)>();
-                } else if let Some((copies, inserts)) = suspects.get(old).filter(|_| piece.span.upto == last) {
-                    tally.failed_rows += went.min(*copies);
-                    tally.failed_inserts += deletes.min(*inserts);
+                let sides = [(old, false, went, deletes), (new, true, came, inserts)];
+                for (row, has_come, copies, keys) in sides.into_iter().filter(|(_, _, copies, _)| *copies > 0) {
+                    if piece.span.upto == first && of_first.len() < FIRST_ROWS_MAX {
+                        of_first.insert((row.to_vec(), has_come), (copies, keys));
+                    } else if piece.span.upto == last
+                        && let Some((first_copies, first_keys)) = of_first.remove(&(row.to_vec(), !has_come))
+                    {
+                        tally.undone_rows += copies.min(first_copies);
+                        tally.undone_inserts += keys.min(first_keys);
+                    }
                 }
             }
         }

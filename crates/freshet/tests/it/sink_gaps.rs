@@ -25,6 +25,8 @@ checks! {
     dead_pool_suspends_max_backlog,
     error_drops_other_keys_alerts,
     mended_row_holds_sink,
+    sound_row_with_null_counts_as_failed,
+    other_pools_alerts_hold_sink,
     other_views_trouble_loses_inserts,
     sink_without_snapshot_skips_its_request,
     sink_misses_first_epoch_of_new_view,

@@ -70,19 +70,19 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
         client.define(&format!("CREATE TABLE calls (port BIGINT, fee BIGINT); {}", views.join(";"))).await;
     }
     let (sinks, last, are_read) = (client.catalog.sinks.by_name.clone(), Cell::new(None), Cell::new(false));
-    let (mut shown, mut doomed) = (Vec::new(), BTreeSet::new());
+    let (mut shown, mut doomed, mut at_risk, mut saved) = (Vec::new(), BTreeSet::new(), Vec::new(), Epoch(0));
     let change = async {
         while world.is_stormy() {
             client.write().await;
+            saved = saved.max(world.status().unwrap_or_default().checkpoint_epoch);
             let view = client.dice.pick(&views);
             match (client.dice.within(0..30), client.catalog.find(view.name)) {
                 (0, Some(Relation::View(id))) if has_stops => {
                     if !doomed.insert(id) {
                         // It may now hang in the replay after its stop, so that its unsaved epochs can't be computed again.
-                        let saved = world.status().unwrap_or_default().checkpoint_epoch;
                         let readers = client.catalog.with_readers(&[id]);
                         let is_reader = |name| readers.iter().any(|id| client.catalog.views[id].name == name);
-                        shown.retain(|&(name, epoch)| epoch <= saved || !is_reader(name));
+                        at_risk.extend(shown.extract_if(.., |&mut (name, epoch)| epoch > saved && is_reader(name)));
                     } else if !is_in_error(view, &client.tables) {
                         shown.extend(client.show(view).await.map(|epoch| (view.name, epoch)));
                     }
@@ -114,6 +114,11 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
         judge(view, received, &client.timeline, has_stops);
         let netted = shown.iter().find(|(name, epoch)| *name == view.name && received.lacks(*epoch));
         assert_eq!(netted, None, "an epoch that a query has shown has not been sent");
+        for (_, epoch) in at_risk.iter().filter(|(name, _)| *name == view.name) {
+            let mut gaps = received.gaps.values().filter(|gap| gap.contains(*epoch));
+            let is_named = gaps.all(|gap| matches!(gap.cause, GapCause::Stop | GapCause::Mixed));
+            assert!(is_named, "epoch {epoch} was shown, and is neither sent nor part of a stop");
+        }
     }
     all.iter().map(|received| received.changes.len()).sum()
 }
@@ -198,7 +203,7 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
             let causes = Vec::from_iter(received.gaps.values().filter(|gap| gap.contains(epoch)).map(|gap| gap.cause));
             assert!(!has_begun || !causes.contains(&GapCause::Incomplete), "{name} nets epoch {epoch} in silence");
             assert!(
-                !has_begun || is_in_error(view, tables) || causes != [GapCause::Error],
+                !has_begun || is_in_error(view, tables) || !matches!(causes[..], [cause] if cause.is_error()),
                 "{name} hides a stop at epoch {epoch}"
             );
             continue;

@@ -1,8 +1,9 @@
 //! Keeps a sink of events from netting epochs in silence.
 //!
 //! Invariant: before such a sink sends the net change of a gap, either that has been found to have all the gap's events, or
-//! the catalog names the gap. A stop ends with a statement, which tells the sink to go on. An error ends by itself, so if
-//! rows would go unsent, the sink waits for `ALTER SINK .. RESUME`.
+//! the catalog names the gap. A stop ends with a statement, which tells the sink to go on, unless another pool may have
+//! shown its epochs. An error ends by itself, so if events would go unsent, the sink waits for `ALTER SINK .. RESUME`. Only
+//! those that are known to be the bad row's own are excepted.
 
 use anyhow::{Context, Result};
 use freshet_delivery::sink_backlog::{Outstanding, Span};
@@ -53,16 +54,21 @@ impl Runner<'_> {
     async fn judge(&self, outstanding: &Outstanding, view: usize, gap: Gap) -> Result<Option<Netting>> {
         let span = Span { after: gap.before(), upto: gap.end.expect("it has ended") };
         let holds_sink = match gap.cause {
-            GapCause::Incomplete | GapCause::Stop => false,
+            GapCause::Incomplete | GapCause::Stop => {
+                let newest = self.target.context.gateway.delivery.catalogs().newest().await?;
+                let sink = newest.catalog.sinks.of_run(self.target.run).context("it has been halted or dropped")?;
+                sink.nettings.shown_elsewhere.contains(&sink.views[view].backlog)
+            }
             GapCause::Mixed => true,
-            GapCause::Error => {
+            GapCause::Error | GapCause::BadRow => {
                 let net = self.backlogs.read(view, outstanding, span).tally().await?;
                 let each = self.backlogs.read(view, outstanding, span).through_gaps().tally().await?;
+                let knows_bad_row = gap.cause == GapCause::BadRow;
                 match self.target.sink.settings.only_inserts {
                     true if each.inserts == net.inserts => return Ok(None),
-                    true => each.inserts - each.failed_inserts != net.inserts,
+                    true => !knows_bad_row || each.inserts - each.undone_inserts != net.inserts,
                     false if each.events == net.events => return Ok(None),
-                    false => each.new_rows - each.failed_rows != net.new_rows,
+                    false => !knows_bad_row || each.new_rows - each.undone_rows != net.new_rows,
                 }
             }
         };
@@ -83,7 +89,7 @@ impl Runner<'_> {
         }
         let cause = match gap.cause {
             GapCause::Incomplete => "it does not have all its rows yet",
-            GapCause::Error => "it is in error",
+            GapCause::Error | GapCause::BadRow => "it is in error",
             GapCause::Stop | GapCause::Mixed => {
                 "it is forked off or stopped. Once a stopped view is resumed or replaced, its net change is sent"
             }

@@ -159,8 +159,9 @@ impl Definer<'_> {
         let is_dropped =
             |it: &SinkView| meaning(&it.name).is_none() && self.cascaded.contains(&Relation::View(it.view));
         sinks.retain(|_, sink| !sink.views.iter().any(is_dropped));
-        for (sink, Sink { views, pool, .. }) in &mut sinks {
-            for SinkView { name, view, columns, key, .. } in views {
+        for (sink, Sink { views, pool, nettings, .. }) in &mut sinks {
+            nettings.shown_elsewhere.retain(|backlog| views.iter().any(|view| view.backlog == *backlog));
+            for SinkView { name, view, columns, key, backlog, .. } in views {
                 let refused = |what: &str| {
                     Condition::DEPENDENT_OBJECTS
                         .error(format!(
@@ -174,6 +175,9 @@ impl Definer<'_> {
                 }
                 if !self.pools_of_view(*view).contains(pool) {
                     return Err(refused("change the pool of"));
+                }
+                if self.pools_of_view(*view).len() > 1 {
+                    nettings.shown_elsewhere.insert(*backlog);
                 }
             }
         }

@@ -197,11 +197,59 @@ def error_drops_other_keys_alerts():
 
 
 def mended_row_holds_sink():
-    for query in ("SELECT id, 12 / n AS n FROM t", FAILING):
+    for query in ("SELECT id, 12 / n AS n FROM t", FAILING, "SELECT id % 2 AS id, sum(12 / n) AS n FROM t GROUP BY 1"):
         with scene_of(query, workers=1) as (scene, cluster):
             send(cluster, "INSERT INTO t VALUES (1, 1)", "UPDATE t SET n = 0", "UPDATE t SET n = 1")
             scene.judge()
             comes_to(cluster, "s", "running", "was in error at the epochs")
+
+
+def sound_row_with_null_counts_as_failed():
+    """Each sink would lose the event of a sound row that changes in the very epochs in which an error begins and ends."""
+    cases = {
+        "noted": ("SELECT id, note FROM {t} WHERE 12 / n > 1", "INSERT INTO {t} VALUES (1, 0, 1), (2, 1, NULL)", "DELETE FROM {t} WHERE id < 9"),
+        "divided": ("SELECT id, 12 / n FROM {t}", "INSERT INTO {t} VALUES (1, 0), (2, NULL)", "DELETE FROM {t} WHERE id < 9"),
+        "absent": ("SELECT id FROM {t} WHERE 12 / n > 1", "INSERT INTO {t} VALUES (1, 0), (9, 99)", "INSERT INTO {t} VALUES (1, 99), (9, 1)"),
+        "joined": ("SELECT t.id, note FROM {t} a JOIN t USING (n) WHERE 12 / (t.id - a.id) > 0", "INSERT INTO {t} VALUES (1, 7)", "DELETE FROM {t} WHERE id < 9"),
+    }
+    with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
+        cluster.run("INSERT INTO t VALUES (1, 7), (2, 7)")
+        for name, (query, *_) in cases.items():
+            cluster.run(f"CREATE TABLE {name} (id INT PRIMARY KEY, n INT, note INT); INSERT INTO {name} VALUES (9, 1)")
+            cluster.run(f"CREATE MATERIALIZED VIEW of_{name} AS {query.format(t=name)}")
+            cluster.run(f"CREATE SINK {name} FROM of_{name} WITH ({receiver.options(name)})")
+        assert have_sent(cluster), show_sinks(cluster)
+        epochs = {name: [cluster.sql(text.format(t=name))[1]["epoch"] for text in writes] for name, (_, *writes) in cases.items()}
+        for name, (first, mended) in epochs.items():
+            comes_to(cluster, name, "waiting", "events may be missing")
+            equal(named_epochs(cluster, name), [(f"of_{name}", first, mended - 1)])
+        send(cluster, ";".join(f"ALTER SINK {name} RESUME" for name in cases))
+
+
+def other_pools_alerts_hold_sink():
+    """The second pool shows alerts while the sink's own has stopped the view. It loses the view before the sink gets there."""
+    with scene_of("SELECT id, n FROM t", pool="a", workers=1) as (scene, cluster):
+        cluster.add("worker", "b1", "--pool", "b")
+        assert cluster.settles(60)
+        send(cluster, "ALTER MATERIALIZED VIEW alerts SET (pool = 'a, b')")
+        cluster.kill("a1")
+        cluster.run("ALTER POOL a SET (max_lag = '1 second')")
+        write(cluster, "INSERT INTO t VALUES (50, 1)")
+        assert until(lambda: "too far behind" in cluster.log("c1"), 90), cluster.status()
+        cluster.run("ALTER POOL a SET (max_lag = '1 hour'); ALTER SINK s PAUSE")
+        scene.come_and_go(1)
+        shown = [epoch for epoch, rows in dict(scene.screen.shown).items() if (1, 1) in rows]
+        cluster.start("a1")
+        assert cluster.settles(90)
+        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE")
+        cluster.run("ALTER MATERIALIZED VIEW alerts SET (pool = 'a')")
+        cluster.run("ALTER SINK s RESUME; INSERT INTO t VALUES (99, 1)")
+        comes_to(cluster, "s", "waiting", "events may be missing")
+        [(_, first, last)] = named_epochs(cluster, "s")
+        assert first <= min(shown) and max(shown) <= last, (first, shown, last)
+        assert (None, (99, 1)) not in taken(scene.receiver, "s")
+        send(cluster, "ALTER SINK s RESUME")
+        assert (None, (99, 1)) in taken(scene.receiver, "s")
 
 
 def other_views_trouble_loses_inserts():
@@ -244,14 +292,26 @@ def sink_without_snapshot_skips_its_request():
 def sink_misses_first_epoch_of_new_view():
     with scene_of("SELECT id, n FROM t") as (scene, cluster):
         cluster.run("INSERT INTO t SELECT n, n FROM generate_series(1, 20) n")
+        scene.screen.look()
+        builds = []
         for turn in range(1, 7):
             query = f"SELECT id, n + {turn} AS n FROM t" if turn % 3 else f"SELECT id, max(n) + {turn} AS n FROM t GROUP BY id"
             away = "DROP MATERIALIZED VIEW alerts" if turn % 2 else f"ALTER MATERIALIZED VIEW alerts RENAME TO former{turn}"
+            before = max(dict(scene.screen.shown))
             status, reply = cluster.sql(f"{away}; CREATE MATERIALIZED VIEW alerts AS {query}; INSERT INTO t VALUES ({turn}, 0)")
             assert status == 200, reply
             scene.screen.look()
             scene.screen.shown[reply["epoch"]] = scene.screen.shown[cluster.acknowledged]
+            builds.append(range(before + 1, reply["epoch"]))
         scene.judge()
+        # A request may have one gap named, which is its backfill. That ends before the reply's epoch, and has none that was shown.
+        named, sink = named_epochs(cluster, "s"), show_sinks(cluster)["s"]
+        equal(sink["state"], "running")
+        for view, first, last in named:
+            assert f'"{view}" was being built at the epochs {first} to {last}' in sink["problem"], sink
+            [build] = [build for build in builds if first in build and last in build]
+            builds.remove(build)
+            equal([epoch for epoch in dict(scene.screen.shown) if first <= epoch <= last], [])
 
 
 def resume_of_sink_is_undone():
