@@ -771,6 +771,9 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3456](3456-a-restore-undid-a-sinks-resume.md) A restore undid a sink's `RESUME`
 - [3457](3457-a-dead-pool-suspended-max-backlog.md) A dead pool suspended `max_backlog`
 - [3458](3458-a-sinks-statement-multiplied-forks.md) A sink's statement multiplied forks
+- [3460](3460-a-sink-guessed-which-rows-had-failed.md) A sink guessed which rows had failed
+- [3461](3461-a-sink-passed-over-another-pools-epochs.md) A sink passed over epochs that another pool had shown
+- [3462](3462-three-checks-of-sinks-had-become-looser.md) Three checks of sinks had become looser
 - [3500](3500-a-sink-proves-whose-rows-it-deletes.md) A sink proves whose rows it deletes
 - [3501](3501-a-rewrite-asks-before-it-deletes.md) A rewrite asks before it deletes
 - [3502](3502-an-appending-sink-vouches-for-no-rows.md) A sink that only added rows vouches for no others
