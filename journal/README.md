@@ -867,6 +867,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3628](3628-swap-to-plain-view-discards-history.md) A swap to a plain view discarded a history
 - [3629](3629-live-query-over-claims-mixes-rows.md) A live query over the claims mixed the rows of two JWTs
 - [3630](3630-resume-from-select-mixes-rows.md) Following from a `SELECT` mixed the rows of two JWTs
+- [3631](3631-one-now-for-a-write-and-its-defaults-was-undone.md) One `now()` for a write and its defaults was undone
 - [3650](3650-a-series-took-a-missing-columns-frontier.md) A series over a join took the frontier of a missing column
 - [3651](3651-local-days-are-not-in-order.md) Local days are not in order
 - [3652](3652-a-frame-of-days-missed-rows.md) A frame of days missed rows where the clocks change

@@ -39,10 +39,6 @@ impl Formula {
 }
 
 impl Table {
-    pub fn has_default_of_now(&self) -> bool {
-        self.constraints.defaults.values().any(|default| default.reads(Formula::NOW))
-    }
-
     pub fn is_generated(&self, column: usize) -> bool {
         self.constraints.generated.contains_key(&column)
     }

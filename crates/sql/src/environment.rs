@@ -23,7 +23,7 @@ pub struct Environment<'a> {
     pub may_write: &'a dyn Fn(&str) -> bool,
     /// The session's client, whose claims a query may ask for.
     pub reader: Reader<'a>,
-    /// What `now()` is in a write to a table whose defaults read it, and what makes the defaults' random UUIDs.
+    /// What the defaults of a write read as `now()`, and what makes their random UUIDs.
     pub now: Timestamp,
     pub random_uuid: fn() -> Value,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.

@@ -67,7 +67,6 @@ impl Session {
         let columns = named_columns(table, columns)?;
         let now = self.begin_write(&running, &schema).await?;
         drop(running);
-        self.note_time_of_defaults(table, now);
         let omitted = table
             .live_columns()
             .filter(|(at, column)| table.key.is_some() && !columns.contains(column) && !table.is_generated(*at));

@@ -103,8 +103,6 @@ pub struct Session {
     /// Whose share of the ingest buffer its writes take.
     client: String,
     min_epoch: Epoch,
-    /// The last `now()` that its defaults have read from the clock, until an epoch is known to be as late.
-    time_of_defaults: Option<freshet_protocol::Timestamp>,
     grant: Grant,
     /// What `SET` has done.
     pub settings: Settings,
@@ -155,7 +153,6 @@ impl Gateway {
             is_in_doubt: false,
             writer: rand::random(),
             kept: None,
-            time_of_defaults: None,
         }
     }
 }
@@ -362,7 +359,6 @@ impl Session {
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             self.check_readable(schema, plan).await?;
             self.check_plain_views(schema, named)?;
-            self.pass_time_of_defaults(plan).await;
         }
         let rows = match command {
             Command::Select(select) => {
@@ -380,7 +376,6 @@ impl Session {
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
                 refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
-                self.note_time_of_defaults(&schema.catalog().tables[&write.table], now);
                 if !self.is_alone() {
                     return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
                 }

@@ -34,7 +34,7 @@ use crate::{Error, Result};
 /// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
 const KEEP_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A session's present is no further behind the cluster's clock than this, and it waits no longer for the epochs' time.
+/// A session's present is no further behind the cluster's clock than this, even if no epoch has been sealed for long.
 const PRESENT_AGE_MAX: Duration = Duration::from_secs(2);
 /// If no epoch is sealed for this long, a snapshot is taken without regard to forks.
 const UNSKIPPED_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -168,7 +168,7 @@ impl Session {
 
     /// Takes the snapshot if a write is the first to need it. Gives the `now()` of the write's defaults.
     ///
-    /// Without a snapshot that is the clock's. An epoch's time would give many writes one value, which may be in a key.
+    /// That is the clock's. An epoch's time would give many writes one value, which may be in a key.
     pub(super) async fn begin_write(&mut self, running: &Running, schema: &Schema) -> Result<Timestamp> {
         if self.settings.is_repeatable_read() && self.settings.snapshot().is_none() && !self.is_alone() {
             self.sync().await?;
@@ -176,27 +176,7 @@ impl Session {
             let now = Select { plan, columns: Vec::new(), order: Vec::new() };
             Box::pin(self.query(running, schema, now, self.min_epoch)).await?;
         }
-        Ok(if self.snapshot().is_some() { self.present() } else { self.gateway.uplink.now() })
-    }
-
-    pub(super) fn note_time_of_defaults(&mut self, table: &Table, now: Timestamp) {
-        if table.has_default_of_now() && self.snapshot().is_none() {
-            self.time_of_defaults = Some(now);
-        }
-    }
-
-    /// Keeps a plan from having an earlier `now()` than the session's defaults have had, which is ahead of the epochs.
-    pub(super) async fn pass_time_of_defaults(&mut self, plan: &Plan) {
-        let Some(time) = self.time_of_defaults.filter(|_| self.snapshot().is_none() && crate::rest::reads_now(plan))
-        else {
-            return;
-        };
-        let passed =
-            self.gateway.uplink.until(|cluster| cluster.newest().filter(|it| cluster.current_until(it) >= time));
-        if let Ok(sealed) = timeout(PRESENT_AGE_MAX, passed).await {
-            self.follow(sealed.epoch);
-        }
-        self.time_of_defaults = None;
+        Ok(self.gateway.uplink.now())
     }
 
     /// While the guard is held, a slow write's epoch stays readable, so that it can look up when its rows expire.

@@ -173,23 +173,6 @@ async fn snapshot_reads_replaced_plain_view() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn default_now_is_after_now() {
-    let table =
-        "CREATE TABLE t (id INT PRIMARY KEY, made TIMESTAMPTZ DEFAULT now(), given TIMESTAMPTZ CHECK (given = made))";
-    let (_scene, one, _) = two_sessions(&format!("{STOCK}; {table}")).await;
-    for begin in ["", "BEGIN", SNAPSHOT] {
-        one.run(begin).await;
-        one.run("INSERT INTO t VALUES (1, DEFAULT, now()), (2, DEFAULT, current_timestamp)").await;
-        one.run("INSERT INTO t (id, given) SELECT n, (SELECT now()) FROM stock").await;
-        one.run("UPDATE t SET made = DEFAULT, given = now() WHERE id = 1").await;
-        assert_eq!(one.copy("t (id)", "3\n").await, "");
-        let comparison = if begin == SNAPSHOT { "=" } else { "<=" };
-        one.gets(&format!("SELECT count(*) FROM t WHERE made {comparison} now()"), "4").await;
-        one.run("DELETE FROM t; COMMIT").await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn on_conflict_tests_the_proposed_row() {
     let table = "CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL CHECK (n > 0)); INSERT INTO t VALUES (1, 1)";
     let (_scene, one, _) = two_sessions(table).await;

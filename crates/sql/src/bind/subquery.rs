@@ -435,9 +435,6 @@ impl Binder<'_> {
 
     /// The epoch's time.
     pub(super) fn now(&mut self) -> Result<Expr> {
-        if let Some(now) = self.context.fixed_now.get() {
-            return Ok(Expr::literal(freshet_plan::Value::Int(now.0), Type::TimestampTz));
-        }
         if self.level().now.is_none() {
             let now = self.context.var(Type::TimestampTz);
             self.add_attachment(Rel::source(Op::Now, vec![now]))?;

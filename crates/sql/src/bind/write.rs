@@ -287,15 +287,10 @@ impl<'a> Binder<'a> {
         })
     }
 
-    /// The table to write. From here on the statement has the same `now()` as that table's defaults.
     fn target(&self, name: &ast::ObjectName) -> Result<(TableId, &'a Table)> {
         let name = self.resolve_name(&relation_name(name)?)?;
         match (self.find)(self.context.catalog.whole_name(&name)) {
-            Some(Relation::Table(id)) => {
-                let (table, session) = (&self.context.catalog.tables[&id], self.context.environment);
-                self.context.fixed_now.set(session.filter(|_| table.has_default_of_now()).map(|it| it.now));
-                Ok((id, table))
-            }
+            Some(Relation::Table(id)) => Ok((id, &self.context.catalog.tables[&id])),
             Some(Relation::View(_)) => {
                 Err(Condition::WRONG_OBJECT_TYPE.error(format!("cannot change view \"{name}\"")))
             }

@@ -72,8 +72,6 @@ pub struct Context<'a> {
     pub has_deferred: Cell<bool>,
     /// Whether the statement has been found to ask for a type's name, so that every cast between kinds of text counts.
     pub asks_for_types: Cell<bool>,
-    /// What `now()` is in a write whose defaults read it too. Otherwise it is the time of the epoch that is read.
-    pub fixed_now: Cell<Option<freshet_protocol::Timestamp>>,
     /// Whether anything that has been bound asks for the reader's claims.
     pub reads_claims: Cell<bool>,
     /// The uses of parameters, if the statement is only bound to find those.
@@ -93,7 +91,6 @@ impl<'a> Context<'a> {
             deferring: Deferring::Fully,
             has_deferred: Cell::new(false),
             asks_for_types: Cell::new(false),
-            fixed_now: Cell::new(None),
             reads_claims: Cell::new(false),
             trial: None,
             next_id: Cell::new(0),
