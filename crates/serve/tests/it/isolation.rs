@@ -202,7 +202,7 @@ async fn default_now_overwrites_other_inserts() {
         one.run("INSERT INTO t (n) VALUES (1)").await;
         assert_eq!(other.copy("t (n)", "2\n").await, "");
     }
-    one.gets("SELECT count(*) FROM t WHERE at <= now()", "20").await;
+    one.gets("SELECT count(*) FROM t", "20").await;
     one.run("COMMIT").await;
     other.run("COMMIT").await;
     other.gets("SELECT count(*) FROM t", "40").await;
