@@ -112,3 +112,29 @@ fn view_hides_emptied_table() {
 fn wider_column_stops_sink() {
     check("retyped_columns");
 }
+
+/// Also `row_security_of_referring_table_stops_sink`.
+#[test]
+fn cascade_through_a_tree_deletes_users_rows() {
+    check("tree_of_rows");
+}
+
+#[test]
+fn no_foreign_key_between_a_sinks_tables_touches_a_row_that_its_view_has() {
+    check("tables_that_refer_to_each_other");
+}
+
+#[test]
+fn spared_rows_stop_snapshot() {
+    check("exchanged_unique_values");
+}
+
+#[test]
+fn a_snapshot_sets_off_no_trigger_on_deletions_for_rows_that_stay() {
+    check("snapshot_beside_a_trigger");
+}
+
+#[test]
+fn a_sink_notices_the_values_that_a_change_of_type_has_altered() {
+    check("altered_values");
+}

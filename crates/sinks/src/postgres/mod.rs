@@ -4,9 +4,12 @@
 //! comparing their receipts with the one that this gateway last saw, so no span is applied twice. The receipts also tell
 //! whether the tables are still the same, and whose rows they hold: see [`contents`].
 
+mod apply;
+mod cascades;
+mod checksum;
 mod contents;
-mod references;
 mod table;
+mod types;
 
 use std::time::{Duration, Instant};
 
@@ -57,7 +60,7 @@ pub async fn check(target: &Target<'_>, to: &PostgresSink, sinks: &Sinks) -> Res
     let check_rows = async {
         for (table, receipt) in postgres.tables.iter().zip(&receipts) {
             if replaces_rows(target) && !receipt.as_ref().is_some_and(|receipt| target.is_own(receipt)) {
-                table.check_may_clear(&postgres.client).await?;
+                table.check_may_replace_rows(&postgres.client).await?;
             }
         }
         Ok(postgres.client.batch_execute("ROLLBACK").await?)
@@ -66,7 +69,7 @@ pub async fn check(target: &Target<'_>, to: &PostgresSink, sinks: &Sinks) -> Res
     tokio::time::timeout(CHECK_TIME_MAX / 2, check_rows).await.unwrap_or(Ok(()))
 }
 
-/// Whether the run's first transaction deletes all rows of its tables.
+/// Whether the run's first transaction replaces all rows of its tables.
 fn replaces_rows(target: &Target) -> bool {
     target.sink.settings.is_keyed() && target.run.start != SinkStart::Now
 }
@@ -177,12 +180,29 @@ impl<'a> Postgres<'a> {
         for table in &mut self.tables {
             table.describe(&self.client, &self.receipts).await?;
             match commits {
-                0 if replaces_rows(self.target) => table.clear(&self.client).await?,
+                0 if replaces_rows(self.target) => table.begin_snapshot(&self.client).await?,
                 1.. if table.contents.is_some() => table.check_has_sent_rows(&self.client).await?,
                 _ => table.take_as_it_is(&self.client).await?,
             }
         }
         self.checked = Instant::now();
+        Ok(())
+    }
+
+    async fn apply_staged(&mut self) -> Result<()> {
+        let names = Vec::from_iter(self.tables.iter().map(|table| table.name.clone()));
+        let (mut changed, mut staged) = (Vec::new(), Vec::new());
+        for (at, table) in self.tables.iter_mut().enumerate() {
+            if let Some(rows) = table.end_writing(&self.client).await? {
+                changed.push(at);
+                staged.push(rows);
+            }
+        }
+        if !staged.is_empty() {
+            for (at, change) in changed.into_iter().zip(apply::apply(&self.client, &names, staged).await?) {
+                self.tables[at].contents.as_mut().expect("the transaction has begun").checksum.add(&change, 1);
+            }
+        }
         Ok(())
     }
 
@@ -213,13 +233,9 @@ impl Destination for Postgres<'_> {
         let epoch = self.target.context.gateway.uplink.public(position.epoch).0 as i64;
         let update = format!("UPDATE {} SET sink = $1, epoch = $2, receipt = $3 WHERE table_name = $4", self.receipts);
         let mut receipt = self.target.receipt(position, Contents::default());
-        // All are found before any table changes, since a deletion may cascade from one to another.
-        let mut removals = Vec::new();
-        for table in &mut self.tables {
-            removals.push(table.find_removals(&self.client).await?);
-        }
-        for ((view, table), removals) in self.target.sink.views.iter().zip(&mut self.tables).zip(removals) {
-            receipt.destination = Some(table.finish(&self.client, removals).await?);
+        self.apply_staged().await?;
+        for (view, table) in self.target.sink.views.iter().zip(&self.tables) {
+            receipt.destination.clone_from(&table.contents);
             let text = serde_json::to_string(&receipt)?;
             self.client.execute(&update, &[&self.target.name, &epoch, &text, &view.table_name()]).await?;
         }

@@ -2,20 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::io::Cursor;
+use std::mem::take;
 use std::pin::pin;
 
-use anyhow::{Result, ensure};
-use freshet_plan::{Column, Sink, SinkView, Type, Value, visible};
+use anyhow::{Context, Result, ensure};
+use freshet_plan::{Column, Sink, Type, visible};
 use freshet_rows::value_at;
-use freshet_scalar::{print, type_name};
+use freshet_scalar::type_name;
 use freshet_sql::Condition;
 use futures::SinkExt;
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::contents::{Checksum, Contents, Description, is_written_by_sinks};
-use super::references::references;
+use super::apply::{Staged, apply, list};
+use super::checksum::Hasher;
+use super::contents::{Contents, Description, is_written_by_sinks};
+use super::types::{fits, write_field};
 use crate::destination::{mismatch, refusal};
 use crate::events::Chunk;
 
@@ -24,10 +27,8 @@ const COPY_BYTES: usize = 1 << 20;
 
 pub struct Table<'a> {
     /// Qualified and quoted.
-    name: String,
-    /// The names of all of its sink's tables.
-    own_tables: Vec<String>,
-    /// Its columns are `c0`, `c1` and so on, and then `is_deleted`.
+    pub name: String,
+    /// As [`Staged::staging`].
     staging: String,
     columns: &'a [Column],
     /// `None` if rows are only appended.
@@ -44,19 +45,11 @@ pub struct Table<'a> {
     /// In the text format of `COPY`.
     uncopied: Vec<u8>,
     has_staged: bool,
-    /// Whether the open transaction is a snapshot's, and has left old rows in place because others refer to them.
-    has_spared_rows: bool,
-    /// For the staged rows that need a `DELETE`: which of the key's columns are NULL. No unique index matches a NULL, so
-    /// a row with one is deleted even if it is only replaced.
+    /// Whether the open transaction replaces rows with a snapshot.
+    replaces_rows: bool,
+    /// As [`Staged::lost_columns`] and [`Staged::deletions`].
+    lost_columns: Vec<String>,
     deletions: BTreeSet<Vec<bool>>,
-}
-
-/// The rows of a table that a commit is about to delete or update.
-#[derive(Default)]
-pub struct Removals {
-    checksum: Checksum,
-    /// Those that delete.
-    statements: String,
 }
 
 /// Creates a table unless it exists, and tells whether it did.
@@ -68,17 +61,11 @@ pub async fn create_table(client: &Client, name: &str, definition: &str) -> Resu
     Ok(is_new)
 }
 
-fn list(positions: impl IntoIterator<Item = usize>, item: impl Fn(usize) -> String) -> String {
-    Vec::from_iter(positions.into_iter().map(item)).join(", ")
-}
-
 impl<'a> Table<'a> {
     pub async fn prepare(client: &Client, schema: &str, sink: &'a Sink, number: usize) -> Result<Self> {
         let (view, is_keyed) = (&sink.views[number], sink.settings.is_keyed());
-        let name_of = |view: &SinkView| format!("{schema}.{}", escape_identifier(view.table_name()));
         let mut table = Table {
-            name: name_of(view),
-            own_tables: sink.views.iter().map(name_of).collect(),
+            name: format!("{schema}.{}", escape_identifier(view.table_name())),
             staging: format!("pg_temp.freshet_{number}"),
             columns: visible(&view.columns),
             key: view.key.as_deref().filter(|_| is_keyed),
@@ -89,7 +76,8 @@ impl<'a> Table<'a> {
             is_new: false,
             uncopied: Vec::new(),
             has_staged: false,
-            has_spared_rows: false,
+            replaces_rows: false,
+            lost_columns: Vec::new(),
             deletions: BTreeSet::new(),
         };
         let all = 0..table.columns.len();
@@ -171,11 +159,9 @@ impl<'a> Table<'a> {
     pub async fn try_statements(&mut self, client: &Client) -> Result<()> {
         self.copy(client).await?;
         self.deletions.extend(self.key.map(|key| vec![false; key.len()]));
-        let applied = async {
-            let removals = self.find_removals(client).await?;
-            self.apply(client, removals).await.map(drop)
-        }
-        .await;
+        let name = self.name.clone();
+        let Some(staged) = self.end_writing(client).await? else { return Ok(()) };
+        let applied = apply(client, &[name], vec![staged]).await.map(drop);
         applied.map_err(|error| match error.downcast_ref().and_then(tokio_postgres::Error::code) {
             Some(&SqlState::INVALID_COLUMN_REFERENCE) => {
                 let message = format!("{} has no unique index on the columns of the view's key", self.name);
@@ -185,12 +171,28 @@ impl<'a> Table<'a> {
         })
     }
 
-    async fn checksum(&self, client: &Client) -> Result<Checksum> {
-        self.description.checksum(client, format!("TABLE {}", self.name)).await
+    fn key_names(&self) -> Vec<String> {
+        self.key.into_iter().flatten().map(|at| self.columns[*at].name.clone()).collect()
     }
 
-    fn check_written_by_sinks(&self, rows: &Checksum) -> Result<()> {
-        if is_written_by_sinks(self.contents.as_ref(), &self.description.identity, rows) {
+    fn hasher(&self) -> Hasher {
+        Hasher::new(&self.description.identity.types, &self.key_names())
+    }
+
+    async fn is_written_by_sinks(&self, client: &Client) -> Result<bool> {
+        // Where no receipt could vouch for the rows, the first one decides.
+        let (key, limit) = match &self.contents {
+            Some(Contents { is_all_from_sinks: true, key, .. }) => (&key[..], "ALL"),
+            _ => (&[][..], "1"),
+        };
+        let identity = &self.description.identity;
+        let rows =
+            Hasher::new(&identity.types, key).checksum(client, &format!("TABLE {} LIMIT {limit}", self.name)).await?;
+        Ok(is_written_by_sinks(self.contents.as_ref(), identity, &rows))
+    }
+
+    pub async fn check_may_replace_rows(&self, client: &Client) -> Result<()> {
+        if self.is_written_by_sinks(client).await? {
             return Ok(());
         }
         let message = format!(
@@ -204,69 +206,72 @@ impl<'a> Table<'a> {
         ))
     }
 
-    pub async fn check_may_clear(&self, client: &Client) -> Result<()> {
-        // Where no receipt could vouch for the rows, the first one decides.
-        let limit = if self.contents.as_ref().is_some_and(|it| it.is_all_from_sinks) { "ALL" } else { "1" };
-        let rows = self.description.checksum(client, format!("TABLE {} LIMIT {limit}", self.name)).await?;
-        self.check_written_by_sinks(&rows)
+    /// The old rows stay until the snapshot is known. It then deletes only those that it lacks, so that no foreign key or
+    /// trigger takes any other for gone.
+    pub async fn begin_snapshot(&mut self, client: &Client) -> Result<()> {
+        // Looking first keeps a sink that waits from locking the table with each retry. But a row may come in between.
+        self.check_may_replace_rows(client).await?;
+        client.batch_execute(&format!("LOCK {} IN EXCLUSIVE MODE", self.name)).await?;
+        self.check_may_replace_rows(client).await?;
+        // Unlike any other transaction, this one joins whole tables.
+        client.batch_execute("SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off").await?;
+        let found = self.read_contents(client, true).await?;
+        let lost = self.contents.iter().flat_map(|earlier| earlier.written_columns.difference(&found.written_columns));
+        let lost = lost.filter(|name| self.description.writable_columns.contains(name));
+        self.lost_columns = lost.map(|name| escape_identifier(name)).collect();
+        (self.replaces_rows, self.contents) = (found.checksum.rows > 0, Some(found));
+        Ok(())
     }
 
-    /// Unlike `TRUNCATE`, this lets readers see the old rows until the transaction has put in the new ones.
-    /// A row that a foreign key refers to stays until the snapshot is known, which then updates or deletes it.
-    pub async fn clear(&mut self, client: &Client) -> Result<()> {
-        // Looking first keeps a sink that waits from locking the table with each retry. But a row may come in between.
-        self.check_may_clear(client).await?;
-        client.batch_execute(&format!("LOCK {} IN EXCLUSIVE MODE", self.name)).await?;
-        self.check_may_clear(client).await?;
-        let references = references(client, &self.name, &self.own_tables).await?;
-        self.has_spared_rows = !references.is_empty();
-        if self.has_spared_rows {
-            // Unlike any other transaction, this one joins whole tables.
-            client.batch_execute("SET LOCAL enable_hashjoin = on; SET LOCAL enable_nestloop = off").await?;
-        }
-        let is_free = String::from_iter(references.iter().map(|it| format!(" AND NOT {}", it.condition)));
-        client.batch_execute(&format!("DELETE FROM {} AS stored WHERE true{is_free}", self.name)).await?;
-        let (identity, checksum) = (self.description.identity.clone(), self.checksum(client).await?);
-        self.contents = Some(Contents { identity, checksum, is_all_from_sinks: true });
-        Ok(())
+    async fn read_contents(&self, client: &Client, is_all_from_sinks: bool) -> Result<Contents> {
+        Ok(Contents {
+            identity: self.description.identity.clone(),
+            checksum: self.hasher().checksum(client, &format!("TABLE {}", self.name)).await?,
+            is_all_from_sinks,
+            key: self.key_names(),
+            written_columns: self.columns.iter().map(|column| column.name.clone()).collect(),
+        })
     }
 
     /// Begins to write beside the rows that it has.
     pub async fn take_as_it_is(&mut self, client: &Client) -> Result<()> {
-        let mut found = Contents { identity: self.description.identity.clone(), ..Contents::default() };
-        if self.key.is_some() {
-            found.checksum = self.checksum(client).await?;
-            found.is_all_from_sinks = is_written_by_sinks(self.contents.as_ref(), &found.identity, &found.checksum);
-        }
+        let mut found = match self.key {
+            Some(_) => self.read_contents(client, self.is_written_by_sinks(client).await?).await?,
+            None => Contents { identity: self.description.identity.clone(), ..Contents::default() },
+        };
+        found.written_columns.extend(self.contents.take().into_iter().flat_map(|earlier| earlier.written_columns));
         self.contents = Some(found);
         Ok(())
     }
 
-    /// Fails if it has been replaced or emptied. The owner of a table of appended rows may remove those, though.
+    /// Fails if it has been replaced, emptied or altered. The owner of a table of appended rows may do so with those, though.
     pub async fn check_has_sent_rows(&mut self, client: &Client) -> Result<()> {
         let (mut recorded, identity) =
             (self.contents.take().expect("it has a receipt"), self.description.identity.clone());
-        let has_them = match self.key {
-            None => identity.is_same_table(&recorded.identity),
-            Some(_) if identity.has_files_of(&recorded.identity) => true,
-            Some(_) => {
-                // A column that has another type has kept its values if that type holds them all.
-                self.check_columns(client).await?;
-                let (found, names) = (self.checksum(client).await?, self.columns.iter().map(|it| &it.name));
-                let comparable = names.clone().filter(|name| !identity.has_retyped(name, &recorded.identity));
-                let agrees = found.agrees(&recorded.checksum, comparable);
-                if !found.agrees(&recorded.checksum, names) {
-                    (recorded.checksum, recorded.is_all_from_sinks) = (found, false);
-                }
-                agrees
-            }
-        };
-        ensure!(
-            has_them,
-            "{} has been replaced or emptied, and does not hold what was sent to it. \
+        let complaint = format!(
+            "{} has been altered, replaced or emptied, and does not hold what was sent to it. \
              Bring that back, or drop the sink and create it again",
             self.name
         );
+        if self.key.is_none() {
+            ensure!(identity.is_same_table(&recorded.identity), complaint);
+        } else if !identity.has_files_of(&recorded.identity) {
+            self.check_columns(client).await?;
+            let (mut as_recorded, all) = (self.hasher(), format!("TABLE {}", self.name));
+            for Column { name, ty } in self.columns {
+                // Others can write to the receipts, and only the name of a type that fits is safe within a query.
+                let old = recorded.identity.types.get(name).filter(|old| fits(*ty, old));
+                if let Some((old, new)) = old.zip(identity.types.get(name)) {
+                    as_recorded.undo_retyping(name, old, new);
+                }
+            }
+            let found = as_recorded.checksum(client, &all).await.with_context(|| complaint.clone())?;
+            ensure!(found.agrees(&recorded.checksum, self.columns.iter().map(|it| &it.name)), complaint);
+            if identity.types != recorded.identity.types {
+                recorded.is_all_from_sinks &= found.agrees(&recorded.checksum, found.sums.keys());
+                recorded.checksum = self.hasher().checksum(client, &all).await?;
+            }
+        }
         self.contents = Some(Contents { identity, ..recorded });
         Ok(())
     }
@@ -311,125 +316,28 @@ impl<'a> Table<'a> {
             None => format!("COPY {} ({}) FROM STDIN", self.name, list(0..self.columns.len(), |at| self.column(at))),
         };
         let mut copy = pin!(client.copy_in(&statement).await?);
-        copy.send(Cursor::new(std::mem::take(&mut self.uncopied))).await?;
+        copy.send(Cursor::new(take(&mut self.uncopied))).await?;
         copy.finish().await?;
         self.has_staged = true;
         Ok(())
     }
 
-    /// Applies all that was written, and gives what the receipt is to say.
-    pub async fn finish(&mut self, client: &Client, removals: Option<Removals>) -> Result<Contents> {
-        let change = self.apply(client, removals).await?;
-        let contents = self.contents.as_mut().expect("the transaction has begun");
-        contents.checksum.add(change, 1);
-        Ok(contents.clone())
-    }
-
-    /// Ends the writing, in which no key may have come twice. `None` if nothing is left to apply. It fails if a foreign
-    /// key would delete others' rows with those that go.
-    pub async fn find_removals(&mut self, client: &Client) -> Result<Option<Removals>> {
+    /// `None` if nothing is left to apply. No key may have been written twice.
+    pub async fn end_writing(&mut self, client: &Client) -> Result<Option<Staged<'_>>> {
         if !self.uncopied.is_empty() {
             self.copy(client).await?;
         }
-        let has_spared_rows = std::mem::take(&mut self.has_spared_rows);
-        let Some(key) = self.key.filter(|_| std::mem::take(&mut self.has_staged) || has_spared_rows) else {
-            return Ok(None);
-        };
-        let deletions = std::mem::take(&mut self.deletions);
-        let same_key = |nulls: Vec<bool>| {
-            String::from_iter(key.iter().zip(nulls).map(|(at, is_null)| match is_null {
-                true => format!(" AND stored.{} IS NULL AND staged.c{at} IS NULL", self.column(*at)),
-                false => format!(" AND stored.{} = staged.c{at}", self.column(*at)),
-            }))
-        };
-        let is_deleted = |nulls: Vec<bool>| {
-            let rows = if key.is_empty() || nulls.contains(&true) { "true" } else { "staged.is_deleted" };
-            format!("{rows}{}", same_key(nulls))
-        };
-        let (name, staged, equal_key) =
-            (&self.name, format!("{} AS staged", self.staging), same_key(vec![false; key.len()]));
-        let (using, conditions) = match has_spared_rows {
-            true if key.is_empty() => ("(SELECT) AS once", vec!["true".to_owned()]),
-            true => ("(SELECT) AS once", vec![format!("NOT EXISTS (SELECT FROM {staged} WHERE true{equal_key})")]),
-            false => (&*staged, deletions.into_iter().map(is_deleted).collect()),
-        };
-        let mut removals = Removals::default();
-        for condition in conditions {
-            // The locks keep new references away.
-            let rows = format!("SELECT stored.* FROM {using}, {name} AS stored WHERE {condition}");
-            removals.checksum.add(self.description.checksum(client, format!("{rows} FOR UPDATE OF stored")).await?, 1);
-            for reference in references(client, name, &self.own_tables).await? {
-                reference.check_may_delete(client, name, &rows).await?;
-            }
-            removals.statements += &format!("DELETE FROM {name} AS stored USING {using} WHERE {condition};");
-        }
-        if !key.is_empty() {
-            let updated =
-                format!("SELECT stored.* FROM {staged}, {name} AS stored WHERE NOT staged.is_deleted{equal_key}");
-            removals.checksum.add(self.description.checksum(client, updated).await?, 1);
-        }
-        Ok(Some(removals))
+        let (replaces_rows, has_staged) = (take(&mut self.replaces_rows), take(&mut self.has_staged));
+        let (deletions, lost_columns) = (take(&mut self.deletions), take(&mut self.lost_columns));
+        Ok(self.key.filter(|_| has_staged || replaces_rows).map(|key| Staged {
+            table: &self.name,
+            staging: &self.staging,
+            columns: (0..self.columns.len()).map(|at| self.column(at)).collect(),
+            key,
+            deletions: (!replaces_rows).then_some(deletions),
+            lost_columns,
+            description: &self.description,
+            hasher: self.hasher(),
+        }))
     }
-
-    /// Gives the change to the table's checksum.
-    async fn apply(&self, client: &Client, removals: Option<Removals>) -> Result<Checksum> {
-        let Some((key, removals)) = self.key.zip(removals) else { return Ok(Checksum::default()) };
-        // A rule of the table would forbid a statement within the `WITH` of a checksum.
-        client.batch_execute(&removals.statements).await?;
-        let (Table { name, staging, .. }, all) = (self, 0..self.columns.len());
-        let (columns, values) = (list(all.clone(), |at| self.column(at)), list(all.clone(), |at| format!("c{at}")));
-        let insert =
-            format!("INSERT INTO {name} AS stored ({columns}) SELECT {values} FROM {staging} WHERE NOT is_deleted");
-        let new_rows = if key.is_empty() {
-            client.batch_execute(&insert).await?;
-            format!("TABLE {name}")
-        } else {
-            let assignments = list(all, |at| format!("{0} = excluded.{0}", self.column(at)));
-            let key = list(key.iter().copied(), |at| self.column(at));
-            format!("{insert} ON CONFLICT ({key}) DO UPDATE SET {assignments} RETURNING stored.*")
-        };
-        let mut change = self.description.checksum(client, new_rows).await?;
-        change.add(removals.checksum, -1);
-        Ok(change)
-    }
-}
-
-fn write_field(value: &Value, ty: Type, out: &mut Vec<u8>) {
-    if *value == Value::Null {
-        return out.extend_from_slice(br"\N");
-    }
-    for byte in print(value, ty).bytes() {
-        match byte {
-            b'\\' => out.extend_from_slice(br"\\"),
-            b'\t' => out.extend_from_slice(br"\t"),
-            b'\n' => out.extend_from_slice(br"\n"),
-            b'\r' => out.extend_from_slice(br"\r"),
-            _ => out.push(byte),
-        }
-    }
-}
-
-/// Whether a column of the type that PostgreSQL calls `found` holds every value of `ty` unaltered.
-fn fits(ty: Type, found: &str) -> bool {
-    let has_digits = |whole: u8, fraction: u8| {
-        let declared = found.strip_prefix("numeric(").and_then(|rest| rest.strip_suffix(')')?.split_once(','));
-        let declared =
-            declared.and_then(|(precision, scale)| precision.parse::<i32>().ok().zip(scale.parse::<i32>().ok()));
-        found == "numeric"
-            || declared.is_some_and(|(precision, scale)| scale >= fraction.into() && precision - scale >= whole.into())
-    };
-    ["text", "character varying", &type_name(ty)].contains(&found)
-        || match ty {
-            Type::Int2 => ["integer", "bigint"].contains(&found) || has_digits(5, 0),
-            Type::Int4 => found == "bigint" || has_digits(10, 0),
-            Type::Int8 => has_digits(19, 0),
-            Type::Numeric { precision, scale } => has_digits(precision.saturating_sub(scale), scale),
-            Type::Float4 => found == "double precision",
-            Type::Jsonb => found == "json",
-            Type::Time | Type::Timestamp | Type::TimestampTz => found.replace("(6)", "") == type_name(ty),
-            Type::Array(element) => {
-                found.strip_suffix("[]").is_some_and(|found| found != "double precision" && fits(element.ty(), found))
-            }
-            _ => false,
-        }
 }

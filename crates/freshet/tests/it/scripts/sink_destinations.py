@@ -129,6 +129,101 @@ def referred_rows():
         equal(server.sql("TABLE v UNION ALL TABLE w"), "")
 
 
+def tree_of_rows():
+    """The table refers to itself. The sink's user may not read the notes, which are partitioned and have row security."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        server.sql("CREATE ROLE sink LOGIN; GRANT CREATE ON SCHEMA public TO sink")
+        create = f"CREATE SINK s FROM v WITH ({postgres_options(server).replace('postgres@', 'sink@')})"
+        send(cluster, "INSERT INTO t SELECT id, nullif(id - 1, 0) FROM generate_series(1, 6) AS s(id)", create)
+        server.sql("""ALTER TABLE v ADD FOREIGN KEY (n) REFERENCES v (id) ON DELETE CASCADE;
+            CREATE TABLE notes (id INT REFERENCES v (id) ON DELETE CASCADE) PARTITION BY RANGE (id);
+            CREATE TABLE all_notes PARTITION OF notes DEFAULT; ALTER TABLE notes ENABLE ROW LEVEL SECURITY; INSERT INTO notes VALUES (6)""")
+        send(cluster, "UPDATE t SET n = 1 WHERE id = 3; DELETE FROM t WHERE id = 2")
+        send(cluster, "DROP SINK s", "INSERT INTO t VALUES (4, 7), (7, 1); DELETE FROM t WHERE id = 3", create)
+        cluster.run("DELETE FROM t WHERE id > 1")
+        comes_to(cluster, "s", "waiting", "would delete rows of public.all_notes")
+        equal(server.sql("TABLE v ORDER BY 1; DELETE FROM notes RETURNING id").split(), ["1|", "4|7", "5|4", "6|5", "7|1", "6"])
+        send(cluster)
+        server.sql("ALTER ROLE sink SET track_counts = off; SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'sink'")
+        cluster.run("DELETE FROM t")
+        comes_to(cluster, "s", "waiting", "track_counts")
+
+
+def tables_that_refer_to_each_other():
+    actions = {"cascading": "ON DELETE CASCADE ON UPDATE CASCADE", "nulling": "ON DELETE SET NULL ON UPDATE SET NULL", "plain": ""}
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        def are_children(rows):
+            equal({server.sql(f"TABLE {name}.children ORDER BY 1") for name in actions}, {rows})
+
+        cluster.run("CREATE TABLE u (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW children AS TABLE u")
+        send(cluster, *(f"CREATE SINK {name} FROM children, v WITH ({postgres_options(server, name)})" for name in actions))
+        for name, action in actions.items():
+            server.sql(f"ALTER TABLE {name}.v ADD UNIQUE (n); ALTER TABLE {name}.children ADD FOREIGN KEY (n) REFERENCES {name}.v (n) {action}")
+        send(cluster, "INSERT INTO t VALUES (1, 10), (2, 20), (3, 30); INSERT INTO u TABLE t")
+        send(cluster, "".join(f"DELETE FROM {table} WHERE id = 3; UPDATE {table} SET n = n + 1;" for table in "tu"))
+        cluster.run("DELETE FROM t WHERE id = 2")
+        for name in actions:
+            comes_to(cluster, name, "waiting", "foreign key")
+        are_children("1|11\n2|21")
+        send(cluster, "UPDATE u SET n = 11")
+        are_children("1|11\n2|11")
+
+
+def exchanged_unique_values():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create, swap = f"CREATE SINK s FROM v WITH ({postgres_options(server)})", "UPDATE t SET n = 3 - n WHERE id < 3"
+        server.sql("""CREATE TABLE v (id INT PRIMARY KEY, n INT UNIQUE, number INT GENERATED ALWAYS AS IDENTITY,
+            twice INT GENERATED ALWAYS AS (2 * n) STORED, remark TEXT); CREATE UNIQUE INDEX ON v ((-n))""")
+        send(cluster, "INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)", create)
+        server.sql("""CREATE TABLE notes (id INT REFERENCES v); INSERT INTO notes VALUES (1), (2);
+            CREATE TABLE marks (id INT REFERENCES v ON DELETE SET NULL); INSERT INTO marks VALUES (3)""")
+        numbers = server.sql("SELECT number FROM v ORDER BY id")
+        send(cluster, swap)
+        send(cluster, "DROP SINK s", swap, create)
+        server.sql("UPDATE v SET remark = 'mine' WHERE id = 1")
+        send(cluster, swap)
+        equal(server.sql("SELECT twice, remark FROM v ORDER BY id").split(), ["4|mine", "2|", "6|"])
+        equal(server.sql("SELECT number FROM v ORDER BY id"), numbers)
+        server.sql("INSERT INTO marks VALUES (1)")
+        cluster.run(swap)
+        comes_to(cluster, "s", "waiting", "DEFERRABLE")
+        server.sql("DROP INDEX v_expr_idx; ALTER TABLE v DROP CONSTRAINT v_n_key, ADD UNIQUE (n) DEFERRABLE")
+        send(cluster)
+        equal(server.sql("SELECT n FROM v ORDER BY id; TABLE marks ORDER BY 1").split(), ["1", "2", "3", "1", "3"])
+
+
+def snapshot_beside_a_trigger():
+    """The user's trigger does what a cascade would. The second view lacks a column."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM v WITH ({postgres_options(server)})"
+        send(cluster, "INSERT INTO t VALUES (1, 1), (2, 2)", create)
+        server.sql("""CREATE TABLE notes AS SELECT id FROM v; CREATE FUNCTION forget() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN DELETE FROM public.notes WHERE id = old.id; RETURN old; END';
+            CREATE TRIGGER forget AFTER DELETE ON v FOR EACH ROW EXECUTE FUNCTION forget()""")
+        send(cluster, "DROP MATERIALIZED VIEW v CASCADE", "CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE id < 2", create)
+        equal(server.sql("TABLE v; TABLE notes").split(), ["1|", "1"])
+
+
+def altered_values():
+    spoiling = ["r TYPE FLOAT8 USING r + 1e-12", "n TYPE TEXT USING n + 1", "n TYPE TEXT USING 'none'", "n TYPE INT USING 3 - n", "odd TYPE TEXT"]
+    harmless = ["r TYPE FLOAT8", "id TYPE TEXT, ALTER n TYPE NUMERIC(12, 2)", "at TYPE TEXT, ALTER ns TYPE NUMERIC(12, 2)[]"]
+    query = "SELECT id, n = 1 AS odd, min(n) AS n, 0.1::real AS r, ARRAY[id] AS ns, to_timestamp(id) AS at FROM t GROUP BY 1, 2"
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        names = {change: f"s{at}" for at, change in enumerate(spoiling + harmless)}
+        create = {name: f"CREATE SINK {name} FROM w WITH ({postgres_options(server, name)});" for name in names.values()}
+        cluster.run("DROP TABLE t CASCADE; CREATE TABLE t (id INT, n INT); INSERT INTO t VALUES (1, 1), (2, 2)")
+        send(cluster, f"CREATE MATERIALIZED VIEW w AS {query}", "".join(create.values()))
+        server.sql("SET TimeZone = 'Asia/Tokyo';" + "".join(f"ALTER TABLE {name}.w ALTER {change};" for change, name in names.items()))
+        for change in spoiling:
+            comes_to(cluster, names[change], "waiting", "does not hold what was sent")
+            cluster.run(f"DROP SINK {names[change]}")
+        send(cluster, "INSERT INTO t VALUES (3, 3)")
+        for change in harmless:
+            cluster.run(f"DROP SINK {names[change]}")
+            cluster.run(create[names[change]])
+        send(cluster)
+
+
 def ruled_tables():
     with Postgres() as server, cluster_with(workers=1) as cluster:
         create = f"CREATE SINK s FROM v, total WITH ({postgres_options(server)})"

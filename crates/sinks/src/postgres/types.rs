@@ -1,0 +1,55 @@
+//! Which of PostgreSQL's types can hold a view's values, and how those are written. Types have `format_type`'s names.
+
+use freshet_plan::{Type, Value};
+use freshet_scalar::{print, type_name};
+
+pub fn is_text(ty: &str) -> bool {
+    ["text", "character varying"].contains(&ty)
+}
+
+/// Whether it is an integer or a `numeric`.
+pub fn is_number(ty: &str) -> bool {
+    ty.starts_with("numeric") && !ty.ends_with("[]") || ["smallint", "integer", "bigint"].contains(&ty)
+}
+
+/// In the text format of `COPY`.
+pub fn write_field(value: &Value, ty: Type, out: &mut Vec<u8>) {
+    if *value == Value::Null {
+        return out.extend_from_slice(br"\N");
+    }
+    for byte in print(value, ty).bytes() {
+        match byte {
+            b'\\' => out.extend_from_slice(br"\\"),
+            b'\t' => out.extend_from_slice(br"\t"),
+            b'\n' => out.extend_from_slice(br"\n"),
+            b'\r' => out.extend_from_slice(br"\r"),
+            _ => out.push(byte),
+        }
+    }
+}
+
+/// Whether a column of the type that PostgreSQL calls `found` holds every value of `ty` unaltered.
+pub fn fits(ty: Type, found: &str) -> bool {
+    let has_digits = |whole: u8, fraction: u8| {
+        let declared = found.strip_prefix("numeric(").and_then(|rest| rest.strip_suffix(')')?.split_once(','));
+        let declared =
+            declared.and_then(|(precision, scale)| precision.parse::<i32>().ok().zip(scale.parse::<i32>().ok()));
+        found == "numeric"
+            || declared.is_some_and(|(precision, scale)| scale >= fraction.into() && precision - scale >= whole.into())
+    };
+    is_text(found)
+        || found == type_name(ty)
+        || match ty {
+            Type::Int2 => ["integer", "bigint"].contains(&found) || has_digits(5, 0),
+            Type::Int4 => found == "bigint" || has_digits(10, 0),
+            Type::Int8 => has_digits(19, 0),
+            Type::Numeric { precision, scale } => has_digits(precision.saturating_sub(scale), scale),
+            Type::Float4 => found == "double precision",
+            Type::Jsonb => found == "json",
+            Type::Time | Type::Timestamp | Type::TimestampTz => found.replace("(6)", "") == type_name(ty),
+            Type::Array(element) => {
+                found.strip_suffix("[]").is_some_and(|found| found != "double precision" && fits(element.ty(), found))
+            }
+            _ => false,
+        }
+}
