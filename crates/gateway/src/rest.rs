@@ -27,7 +27,7 @@ pub(crate) fn reads_now(plan: &Plan) -> bool {
     plan.op == Op::Now || plan.inputs.iter().any(reads_now)
 }
 
-fn changes_with_time(catalog: &Catalog) -> bool {
+pub(crate) fn changes_with_time(catalog: &Catalog) -> bool {
     let ages = |table: &Table| {
         table.expiry.is_some() || table.history.is_some() || table.watermark.is_some_and(|it| it.idle.is_some())
     };

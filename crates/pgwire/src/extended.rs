@@ -152,6 +152,7 @@ impl Connection {
         let name = describe.name.unwrap_or_default();
         if describe.target_type != TARGET_TYPE_BYTE_STATEMENT {
             let mut portal = self.take_portal(&name)?;
+            self.session.expect_more(!self.wire.is_last_execute_next());
             self.describe_portal(&mut portal).await?;
             self.portals.insert(name, portal);
             return Ok(());
@@ -167,9 +168,9 @@ impl Connection {
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.take_portal(&name)?;
-        if portal.changes_something() && !self.session.settings.is_in_transaction() {
+        if !self.session.settings.is_in_transaction() {
             // The client can't be waiting for this statement's reply yet, unless it is about to send a `COPY`'s data.
-            let is_last = self.wire.is_sync_next(!portal.is_copy()).await?;
+            let is_last = self.wire.is_sync_next(portal.changes_something() && !portal.is_copy()).await?;
             self.session.expect_more(!is_last);
         }
         self.run_portal(&mut portal, u64::try_from(execute.max_rows).ok().filter(|rows| *rows > 0)).await?;

@@ -132,7 +132,16 @@ impl Wire {
         if waits && self.inbound.is_empty() && self.read().await.map_err(gone)? == 0 {
             return Err(Fault::Gone);
         }
-        Ok(matches!(self.inbound[..], [b'S', ..] | [b'H', 0, 0, 0, 4, b'S', ..]))
+        Ok(self.is_sync_at(0))
+    }
+
+    /// Whether an `Execute` and such a `Sync` have arrived as the next requests.
+    pub fn is_last_execute_next(&self) -> bool {
+        matches!(self.inbound[..], [b'E', a, b, c, d, ..] if self.is_sync_at(1 + u32::from_be_bytes([a, b, c, d]) as usize))
+    }
+
+    fn is_sync_at(&self, offset: usize) -> bool {
+        matches!(self.inbound.get(offset..), Some([b'S', ..] | [b'H', 0, 0, 0, 4, b'S', ..]))
     }
 
     /// Buffers a message, and flushes once [`PIECE_BYTES`] have gathered. So it waits for a slow reader, and never

@@ -39,6 +39,12 @@ impl Formula {
 }
 
 impl Table {
+    /// The columns of its key whose defaults read the time.
+    pub fn stamped_key_columns(&self) -> impl Iterator<Item = usize> {
+        let is_stamped = |at: &usize| self.constraints.defaults.get(at).is_some_and(|it| it.reads(Formula::NOW));
+        self.key.iter().flatten().copied().filter(is_stamped)
+    }
+
     pub fn is_generated(&self, column: usize) -> bool {
         self.constraints.generated.contains_key(&column)
     }

@@ -26,6 +26,8 @@ pub struct Environment<'a> {
     /// What the defaults of a write read as `now()`, and what makes their random UUIDs.
     pub now: Timestamp,
     pub random_uuid: fn() -> Value,
+    /// `statement_timestamp()`, unless the statement is its transaction's first, for which that is `now()`.
+    pub statement_time: Option<Timestamp>,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
     pub evaluate: &'a Evaluate<'a>,
 }
@@ -39,6 +41,7 @@ impl Default for Environment<'_> {
             may_write: &|_| true,
             reader: Reader::default(),
             now: Timestamp(0),
+            statement_time: None,
             random_uuid: || Value::Null,
             evaluate: &|_| Err(Error::unsupported("recursion")),
         }

@@ -49,7 +49,7 @@ fn certain_set_configs(syntax: &Syntax) -> usize {
 
 fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
-    let write = |((table, rel, mut row), Replacement { order, omitted, random }), operation| {
+    let write = |((table, rel, mut row), Replacement { order, omitted, random, stamped }), operation| {
         let repeated_keys = match (syntax, order) {
             (Syntax::Insert(insert), _) if updates_on_conflict(insert) => RepeatedKeys::Refused,
             (_, Some(order)) => RepeatedKeys::ByOrder(by_columns(order, &mut row)),
@@ -57,7 +57,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         };
         let plan = optimize(context, rel, row)?.plan;
         let now = context.environment.map(|session| session.now).unwrap_or_default();
-        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random, now }))
+        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random, stamped, now }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))

@@ -64,6 +64,13 @@ impl Cluster {
         self.rest.filter(|(epoch, _)| *epoch == sealed.epoch).map_or(sealed.time, |(_, until)| until.max(sealed.time))
     }
 
+    /// The first known epoch that has been current at this time or later. It is 0 if all have.
+    pub fn first_current_from(&self, time: Timestamp) -> Option<Epoch> {
+        let is_late_enough = |sealed: &&Sealed| self.current_until(sealed) >= time;
+        let all = self.sealed.values().next().filter(is_late_enough).map(|_| Epoch(0));
+        all.or_else(|| Some(self.sealed.values().rev().take_while(is_late_enough).last()?.epoch))
+    }
+
     /// Whether the last rest that this gateway has heard of came after this epoch.
     pub fn has_rested_after(&self, epoch: Epoch) -> bool {
         self.rest.is_some_and(|(rested, _)| rested == epoch)

@@ -68,6 +68,14 @@ impl ClusterClock {
         if heard.is_present && own.since(told) > DELAY_MAX { told } else { own.max(told) }
     }
 
+    /// As [`ClusterClock::now`], but it errs towards earlier. It is before any epoch that has yet to be sealed, whatever this
+    /// machine's clock shows, and not before one that has been heard of. It is `None` until a leader has told the present.
+    pub fn reached(&self) -> Option<Timestamp> {
+        let heard = self.heard.lock().unwrap().filter(|heard| heard.is_present)?;
+        let passed = heard.at.elapsed();
+        Some(self.own.now().min(heard.time + passed).max(heard.time + passed.mul_f64(RATE_MIN)))
+    }
+
     /// The date and time by which tokens expire. It is this machine's, unless most clocks of the cluster show another.
     /// The cluster's own time would not do, since it can be minutes behind the clocks, or days ahead.
     pub fn calendar(&self) -> Timestamp {

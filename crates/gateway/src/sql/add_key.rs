@@ -59,6 +59,7 @@ impl Session {
             repeated_keys: RepeatedKeys::ByOrder(Vec::new()),
             omitted: Vec::new(),
             random: Vec::new(),
+            stamped: Vec::new(),
             now: Default::default(),
         };
         self.write_later(running, &after, write, Some(batches)).await.map(drop).map_err(|error| match error.sqlstate {

@@ -136,6 +136,11 @@ impl TableWrites {
         self.position(key).is_some()
     }
 
+    /// Whether the transaction has written the key, and has not deleted it since.
+    pub fn has_row(&self, key: &[u8]) -> bool {
+        self.get(key).is_some_and(|record| !record.is_delete)
+    }
+
     /// Whether the transaction has written the key, and already depends on its stored row.
     pub fn expects(&self, key: &[u8]) -> bool {
         self.get(key).is_some_and(|record| record.expected != Expected::Anything)

@@ -77,6 +77,7 @@ impl Session {
             repeated_keys: RepeatedKeys::LastWins,
             omitted: omitted.map(|(at, _)| at).collect(),
             random: Vec::new(),
+            stamped: table.stamped_key_columns().filter(|at| !columns.contains(&table.columns[*at])).collect(),
             now,
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;

@@ -15,6 +15,7 @@ use freshet_uplink::Cluster;
 use tokio::time::sleep;
 
 use super::Running;
+use super::now::has_view_over_now;
 use super::select::{patiently, stored_sources};
 use super::write::tables_behind;
 use crate::rest::reads_now;
@@ -68,7 +69,7 @@ impl Reading<'_> {
         self.routes = self.sources.iter().map(|it| Route::of(catalog, *it).complete_from(self.complete_from)).collect();
     }
 
-    /// The `pinned` epoch if it can be read, and otherwise the newest. Its time is the query's `now()`.
+    /// The `pinned` epoch if it can be read, and otherwise the newest. Its time may become the query's `now()`.
     pub async fn epoch(&self, pinned: Option<&Sealed>) -> Result<Sealed> {
         let uplink = &self.gateway.uplink;
         let at = match pinned.map(|at| self.routes.iter().try_for_each(|route| route.readable_at(at)).map(|()| at)) {
@@ -130,11 +131,7 @@ impl Reading<'_> {
     /// An epoch after which nothing has changed the result. `None` if time does, or if the leader does not answer.
     async fn last_write(&self) -> Option<Epoch> {
         let (catalog, read) = (&self.bound.catalog, Vec::from_iter(self.sources.iter().map(|it| Relation::from(*it))));
-        let follows_time = |relation: Relation| {
-            matches!(relation, Relation::View(id)
-                if catalog.views.get(&id).and_then(|it| it.materialized.as_ref()).is_some_and(|it| reads_now(&it.plan)))
-        };
-        if self.needs_time || catalog.relations_behind(read.clone()).into_iter().any(follows_time) {
+        if self.needs_time || has_view_over_now(catalog, read.clone()) {
             return None;
         }
         let tables = tables_behind(catalog, read.into_iter()).into_iter().map(|table| (table, Keys::Any)).collect();

@@ -12,6 +12,7 @@ impl Session {
     pub fn end_exchange(&mut self) {
         self.changes = 0;
         self.settings.end_exchange();
+        self.transaction.now.take_if(|_| !self.settings.is_in_transaction());
         self.kept.take_if(|_| self.settings.snapshot().is_none());
     }
 

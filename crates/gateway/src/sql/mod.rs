@@ -13,6 +13,7 @@ pub(crate) mod forks;
 mod history;
 mod locks;
 pub(crate) mod members;
+mod now;
 mod order;
 mod point;
 mod policy_indexes;
@@ -73,6 +74,7 @@ pub(crate) struct Limits {
     queries: Permits,
     threads: StatementThreads,
     templates: point::Templates,
+    stamps: now::Stamps,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
     /// For changing the plans of running views.
@@ -90,6 +92,7 @@ impl Limits {
             threads: StatementThreads::new(cores, time_limit, memory.statements.clone()),
             administration: Cores::new(1),
             templates: point::Templates::default(),
+            stamps: now::Stamps::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
             build_queues: Default::default(),
@@ -291,7 +294,7 @@ impl Session {
                 Ok(description)
             };
             running.compute(move || {
-                Ok(in_session(&grant, settings, Timestamp(0), |environment| describe(environment, &grant))?.0)
+                Ok(in_session(&grant, settings, Default::default(), |environment| describe(environment, &grant))?.0)
             })
         };
         match attempt(schema.clone()).await {
@@ -351,11 +354,15 @@ impl Session {
             Ok((command, named))
         };
         self.transaction.check_unaltered(&version.catalog)?;
-        let now = match tag {
-            "INSERT" | "UPDATE" | "DELETE" => self.begin_write(running, schema).await?,
-            _ => Default::default(),
-        };
-        let ((command, named), settings) = running.compute(move || in_session(&grant, settings, now, bind)).await?;
+        let own_time = if self.transaction.now.is_some() { Some(gateway.stamp().await?) } else { None };
+        match tag {
+            "INSERT" | "UPDATE" | "DELETE" => _ = self.begin_write(running, schema).await?,
+            "SELECT" => self.fix_now(&version.catalog).await?,
+            _ => {}
+        }
+        let times = (self.transaction.now.unwrap_or_default(), own_time);
+        let ((command, named), settings) = running.compute(move || in_session(&grant, settings, times, bind)).await?;
+        self.lend_now(running, schema, &command, own_time.is_none());
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             self.check_readable(schema, plan).await?;
             self.check_plain_views(schema, named)?;
@@ -405,11 +412,11 @@ impl Session {
 }
 
 /// Plans as a session with this token and these settings. Also gives the settings as the planning left them.
-/// `now` matters only for a write that is going to be run.
+/// The times are those of an [`Environment`], and matter only for a statement that is going to be run.
 fn in_session<T>(
     grant: &Grant,
     settings: Settings,
-    now: Timestamp,
+    (now, statement_time): (Timestamp, Option<Timestamp>),
     plan: impl FnOnce(&Environment) -> Result<T>,
 ) -> Result<(T, Settings)> {
     let evaluate =
@@ -420,6 +427,7 @@ fn in_session<T>(
         may_write: &|name| grant.may_ingest(name).is_ok(),
         reader: grant.reader().unwrap_or_default(),
         now,
+        statement_time,
         random_uuid: freshet_formats::random_uuid,
         evaluate: &evaluate,
     };

@@ -19,6 +19,7 @@ use freshet_rows::lookup::{Condition, Test, Visible};
 use freshet_sql::{Command, Environment, Parameter, Select, Settings};
 use tokio::time::timeout;
 
+use super::now::has_view_over_now;
 use super::select::{INLINE_BYTES_MAX, sorted_rows, sources};
 use super::{Rows, Running, Session};
 use crate::{Error, Kind, Result};
@@ -268,6 +269,7 @@ impl Session {
             rows = timeout(WAIT_MAX, self.look_up(&running, &version, sql, &parts, parameters)).await.ok()??;
         }
         self.follow(rows.epoch);
+        self.fix_now(&version.catalog).await.ok()?;
         Some(rows)
     }
 
@@ -298,6 +300,9 @@ impl Session {
         let Template { select, full, query, source, columns } = &*template;
         self.grant.may_read_relation(catalog, (*source).into()).ok()?;
         self.grant.policy_subqueries(catalog, [*source]).is_empty().then_some(())?;
+        // Such a view may have to wait for the transaction's `now()`.
+        (self.is_alone() && self.transaction.now.is_none() || !has_view_over_now(catalog, [(*source).into()]))
+            .then_some(())?;
         // The template's query is for those who see all rows. A row filter must fit into the conditions of the lookup.
         let query = match self.grant.row_filter(catalog, *source) {
             None => query.clone(),

@@ -62,10 +62,11 @@ impl Session {
         Ok(rows)
     }
 
-    /// The request's queries still have the values of `SET LOCAL`.
+    /// The request's queries still have the values of `SET LOCAL`, and its `now()`.
     async fn commit_keeping_settings(&mut self) -> Result<()> {
-        let settings = self.settings.clone();
+        let (settings, now) = (self.settings.clone(), self.transaction.now);
         self.commit().await?;
+        self.transaction.now = now;
         self.settings.take_values(settings);
         Ok(())
     }

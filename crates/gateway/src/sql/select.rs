@@ -161,7 +161,8 @@ impl Running {
             let readable = || async {
                 let at = reading.epoch(pinned.as_ref()).await?;
                 reading.check_binding(&at, self).await?;
-                Ok::<_, Error>(Sealed { time: moment.map_or(at.time, |moment| moment.now(at.time)), ..at })
+                let time = self.now().get().copied().unwrap_or(at.time);
+                Ok::<_, Error>(Sealed { time: moment.map_or(time, |moment| moment.now(time)), ..at })
             };
             let mut at = readable().await?;
             let by_lookup = match &query {

@@ -29,6 +29,7 @@ use super::select::{sources, stored_sources};
 use super::write::tables_behind;
 use super::{Rows, Running, Session};
 use crate::ingest::hash_key;
+use crate::rest::reads_now;
 use crate::{Error, Result};
 
 /// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
@@ -158,25 +159,25 @@ impl Session {
         self.settings.snapshot().zip(self.kept.as_ref())
     }
 
-    /// The snapshot's `now()`, or else that of the newest epoch that this gateway knows.
+    /// The snapshot's `now()`, or else the later of the transaction's and that of the newest epoch that this gateway knows.
     pub(super) fn present(&self) -> Timestamp {
         let cluster = self.gateway.uplink.cluster();
         let newest = cluster.newest().unwrap_or_default();
         let time = cluster.current_until(&newest).max(self.gateway.uplink.now() - PRESENT_AGE_MAX);
-        self.snapshot().map_or(time, |(_, kept)| kept.moment.now(time))
+        self.snapshot().map_or(time.max(self.transaction.now.unwrap_or_default()), |(_, kept)| kept.moment.now(time))
     }
 
-    /// Takes the snapshot if a write is the first to need it. Gives the `now()` of the write's defaults.
-    ///
-    /// That is the clock's. An epoch's time would give many writes one value, which may be in a key.
+    /// Takes the snapshot if a write is the first to need it. Gives the transaction's `now()`.
     pub(super) async fn begin_write(&mut self, running: &Running, schema: &Schema) -> Result<Timestamp> {
+        self.fix_now(&schema.stored.catalog).await?;
         if self.settings.is_repeatable_read() && self.settings.snapshot().is_none() && !self.is_alone() {
             self.sync().await?;
+            self.transaction.now.inspect(|now| _ = running.now().set(*now));
             let plan = Plan { op: Op::Now, inputs: Vec::new(), types: vec![Type::TimestampTz] };
             let now = Select { plan, columns: Vec::new(), order: Vec::new() };
             Box::pin(self.query(running, schema, now, self.min_epoch)).await?;
         }
-        Ok(self.gateway.uplink.now())
+        Ok(*self.transaction.now.get_or_insert(self.gateway.stamp().await?))
     }
 
     /// While the guard is held, a slow write's epoch stays readable, so that it can look up when its rows expire.
@@ -212,6 +213,7 @@ impl Session {
         select: Select,
         min_epoch: Epoch,
     ) -> Result<Rows> {
+        let min_epoch = min_epoch.max(self.first_timely_epoch(running, schema, &select.plan).await?);
         let (settings, version) = (&self.settings, &schema.stored);
         if !settings.is_repeatable_read() || settings.snapshot().is_some() {
             return self.select(running, schema, select, min_epoch).await;
@@ -229,6 +231,7 @@ impl Session {
         let epoch = rows.epoch.max(newest.unwrap_or_default());
         self.keep_snapshot(version, &moment, epoch);
         moment.fixed.get_or_init(|| ());
+        self.transaction.now.get_or_insert(moment.now(Timestamp::default()));
         if self.settings.is_in_transaction() {
             moment.complete(&self.gateway.uplink, &version.catalog, epoch).await?;
         }
@@ -300,10 +303,7 @@ impl Session {
 }
 
 /// Whether a relation can change without a write, as by `now()`, an expiry or an idle watermark.
-fn follows_clock(catalog: &Catalog, source: Source) -> bool {
-    fn reads_now(plan: &Plan) -> bool {
-        plan.op == Op::Now || plan.inputs.iter().any(reads_now)
-    }
+pub(super) fn follows_clock(catalog: &Catalog, source: Source) -> bool {
     catalog.relations_behind([source.into()]).into_iter().any(|relation| match relation {
         Relation::View(id) => catalog.views[&id].materialized.as_ref().is_some_and(|view| reads_now(&view.plan)),
         Relation::Table(id) => {

@@ -87,6 +87,7 @@ struct Shared {
     spent_micros: AtomicU64,
     _slot: QuerySlot,
     statement: std::sync::OnceLock<freshet_sql::Statement>,
+    now: std::sync::OnceLock<freshet_protocol::Timestamp>,
     stays_with_catalog: std::sync::OnceLock<()>,
 }
 
@@ -108,6 +109,7 @@ impl Gateway {
                 spent_micros: 0.into(),
                 _slot,
                 statement: Default::default(),
+                now: Default::default(),
                 stays_with_catalog: Default::default(),
             }),
             grant.clone(),
@@ -132,6 +134,11 @@ impl Running {
     /// The statement whose names its plans were bound from. It is unset for DDL and for a commit.
     pub(super) fn statement(&self) -> &std::sync::OnceLock<freshet_sql::Statement> {
         &self.0.statement
+    }
+
+    /// What its plans read as `now()`. If it is unset, that is the time of the epoch which they read.
+    pub(super) fn now(&self) -> &std::sync::OnceLock<freshet_protocol::Timestamp> {
+        &self.0.now
     }
 
     /// Notes that the statement can't be bound again in a newer catalog.

@@ -11,7 +11,7 @@ use arrow::array::Array;
 use freshet_plan::{Catalog, Plan, Relation, Table};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId};
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::{Control, Statement, Write};
 
@@ -36,6 +36,8 @@ pub(super) struct Transaction {
     /// The stored tables that its writes were computed from, each with the epoch of the first such read.
     pub sources: BTreeMap<TableId, Epoch>,
     pub ddl: Option<Ddl>,
+    /// See [`super::now`].
+    pub now: Option<Timestamp>,
     /// After an error within `BEGIN`, it can only be rolled back.
     pub is_failed: bool,
     /// Whether its next query must first learn the newest epoch. A query after a write sees all that was acknowledged

@@ -24,6 +24,7 @@ use freshet_sql::{RepeatedKeys, Select, Write};
 use tokio::time::Instant;
 
 use super::locks::LockGuard;
+use super::now::restamp;
 use super::schema::Schema;
 use super::select::sources;
 use super::stored::{duplicate_key, keys_of, would_erase};
@@ -171,7 +172,8 @@ impl Session {
         let mut memory = running.claim();
         let order = if let RepeatedKeys::ByOrder(order) = &write.repeated_keys { order.clone() } else { Vec::new() };
         // Given rows have passed their checks as they were decoded, or else when they were first written.
-        let is_complete = given.is_some() || write.operation == Operation::Delete;
+        let own = self.transaction.tables.get(&write.table).filter(|_| !write.stamped.is_empty()).cloned();
+        let is_complete = given.is_some() && own.is_none() || write.operation == Operation::Delete;
         if let Some(given) = given {
             (bytes, batches) = (given.iter().map(Batch::bytes).sum(), given);
             memory.resize_patiently(bytes).await?;
@@ -200,7 +202,13 @@ impl Session {
         let mut failed_check = None;
         if !is_complete && table.constraints != Default::default() {
             let (table, random, now) = (table.clone(), write.random.clone(), write.now);
-            let complete = move || complete(&table, &random, now, &mut batches).map(|failed| (batches, failed));
+            let (stamped, later) = (write.stamped.clone(), self.gateway.stamp().await?);
+            let complete = move || {
+                let restamp = |batch: &mut Batch| {
+                    own.iter().try_for_each(|own| restamp(&table, (&stamped, own), (now, later), batch))
+                };
+                complete(&table, (&random, now), restamp, &mut batches).map(|failed| (batches, failed))
+            };
             (batches, failed_check) = running.compute(complete).await?;
         }
         // As in PostgreSQL, a policy is heard before the constraints.
@@ -239,7 +247,12 @@ pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
 }
 
 /// Computes the `random` defaults and the generated columns of rows, and gives the error for the first that fails a check.
-fn complete(table: &Table, random: &[usize], now: Timestamp, batches: &mut [Batch]) -> Result<Option<Error>> {
+fn complete(
+    table: &Table,
+    (random, now): (&[usize], Timestamp),
+    restamp: impl Fn(&mut Batch) -> Result<(), Violation>,
+    batches: &mut [Batch],
+) -> Result<Option<Error>> {
     let refusal = |Violation { condition: (code, sqlstate), error }| {
         let message = format!("a new row of \"{}\" is refused: {}", table.name, RowError { row: None, ..error });
         Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }
@@ -249,6 +262,7 @@ fn complete(table: &Table, random: &[usize], now: Timestamp, batches: &mut [Batc
         for &column in random {
             batch.columns[column] = default_values(table, column, batch.len(), now).map_err(refusal)?;
         }
+        restamp(batch).map_err(refusal)?;
         match complete_rows(table, &mut batch.columns) {
             Err(violation) if violation.error.violates_check() => _ = failed_check.get_or_insert(violation),
             outcome => outcome.map_err(refusal)?,

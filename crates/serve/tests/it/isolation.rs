@@ -1,4 +1,4 @@
-//! Transactions lose no update, a snapshot is one, and a statement has one `now()`.
+//! Transactions lose no update, and a snapshot is one.
 
 use crate::sessions::{Link, Scene};
 
@@ -202,7 +202,7 @@ async fn default_now_overwrites_other_inserts() {
         one.run("INSERT INTO t (n) VALUES (1)").await;
         assert_eq!(other.copy("t (n)", "2\n").await, "");
     }
-    one.gets("SELECT count(*) FROM t", "20").await;
+    one.gets("SELECT count(*), min(at) = now() FROM t WHERE at <= statement_timestamp()", "20,t").await;
     one.run("COMMIT").await;
     other.run("COMMIT").await;
     other.gets("SELECT count(*) FROM t", "40").await;

@@ -16,6 +16,7 @@ mod live;
 mod lost_rights;
 mod members;
 mod migrations;
+mod now;
 mod old_batches;
 mod one_off;
 mod portals;

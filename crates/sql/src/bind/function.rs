@@ -139,6 +139,11 @@ impl Binder<'_> {
             return Ok(value);
         }
         match (name, &call.args[..]) {
+            ("statement_timestamp", [])
+                if let Some(time) = self.context.environment.and_then(|it| it.statement_time) =>
+            {
+                Ok(Expr::literal(freshet_plan::Value::Int(time.0), Type::TimestampTz))
+            }
             ("now" | "transaction_timestamp" | "statement_timestamp" | "current_timestamp", []) => self.now(),
             ("current_timestamp" | "localtimestamp", [places]) => {
                 let zone = if name == "localtimestamp" { TimezoneInfo::None } else { TimezoneInfo::Tz };

@@ -32,6 +32,8 @@ pub struct Replacement {
     pub omitted: Vec<usize>,
     /// As [`crate::Write::random`].
     pub random: Vec<usize>,
+    /// As [`crate::Write::stamped`].
+    pub stamped: Vec<usize>,
 }
 
 /// Whether the statement says `ON CONFLICT DO UPDATE`.
@@ -103,6 +105,12 @@ impl<'a> Binder<'a> {
         }
         let is_omitted = |at: &usize| !targets.contains(at) && !table.is_generated(*at);
         let omitted = table.live_columns().map(|(at, _)| at).filter(is_omitted).collect();
+        let takes_default = |at: &usize| match (targets.iter().position(|it| it == at), &*source.body) {
+            (None, _) => true,
+            (Some(position), SetExpr::Values(values)) => values.rows.iter().any(|row| is_default(&row[position])),
+            _ => false,
+        };
+        let stamped = table.stamped_key_columns().filter(takes_default).collect();
         targets.extend(drawn);
         let random = Vec::from_iter(all_random.filter(|at| !targets.contains(at)));
         refuse(insert.on.is_some() && !random.is_empty(), "ON CONFLICT after a query whose rows get a random default")?;
@@ -114,9 +122,10 @@ impl<'a> Binder<'a> {
         self.context.next_part();
         self.context.spell_row(table, &mut row);
         match &insert.on {
-            None if replaces => {
-                Ok(((id, rel, row), Replacement { order: Some(order).filter(|_| !is_listed), omitted, random }))
-            }
+            None if replaces => Ok((
+                (id, rel, row),
+                Replacement { order: Some(order).filter(|_| !is_listed), omitted, random, stamped },
+            )),
             None => Ok(((id, rel, row), Replacement { random, ..Replacement::default() })),
             Some(OnInsert::OnConflict(conflict)) => {
                 // The clause may read them through `excluded`.

@@ -23,7 +23,7 @@ from sources import Postgres  # noqa: E402
 
 SCHEMA = """
     CREATE TABLE loads (id INT PRIMARY KEY, port TEXT, kg INT NOT NULL DEFAULT 2 CHECK (kg BETWEEN 0 AND 5),
-        made TIMESTAMPTZ DEFAULT now(), stamped TIMESTAMPTZ, CHECK (made IS NOT NULL AND stamped IS NOT NULL));
+        made TIMESTAMPTZ DEFAULT now(), stamped TIMESTAMPTZ, CHECK (made = stamped));
     CREATE TABLE staff (port TEXT PRIMARY KEY, name TEXT);
     CREATE TABLE log (kg INT);
     CREATE POLICY own ON loads USING (port IN (SELECT port FROM staff WHERE name = current_user));

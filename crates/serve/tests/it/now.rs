@@ -1,0 +1,121 @@
+//! A transaction has one `now()`, which its defaults share.
+
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::cluster::Cluster;
+use crate::sessions::{Link, Scene};
+
+const BEGINS: [&str; 2] = ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"];
+const CLOCK: &str = "CREATE MATERIALIZED VIEW clock AS SELECT 1 AS id, now() AS at; CREATE INDEX ON clock (id)";
+
+/// Returns once a query reads an epoch that was sealed after the call.
+async fn pass_an_epoch(link: &Link) {
+    link.run("CREATE TABLE IF NOT EXISTS ticks (n INT)").await;
+    link.gets("INSERT INTO ticks VALUES (1); COMMIT; SELECT min(n) FROM ticks", "1").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_now_is_after_now() {
+    let table = "CREATE TABLE t (id INT PRIMARY KEY, made TIMESTAMPTZ DEFAULT now(), stamped TIMESTAMPTZ CHECK (made = stamped))";
+    let scene = Scene::start(table).await;
+    let (one, other) = (scene.administrator().await, scene.administrator().await);
+    for ddl in ["", CLOCK] {
+        one.run(ddl).await;
+        for begin in ["", BEGINS[0], BEGINS[1]] {
+            one.run(begin).await;
+            one.run("INSERT INTO t VALUES (1, DEFAULT, now()), (2, DEFAULT, current_timestamp)").await;
+            pass_an_epoch(&other).await;
+            one.run("INSERT INTO t (id, stamped) SELECT max(id) + 2, (SELECT now()) FROM t").await;
+            one.run("UPDATE t SET made = DEFAULT, stamped = now() WHERE id = 1").await;
+            assert_eq!(one.copy("t (id)", "3\n").await, "");
+            let comparison = if begin.is_empty() { "<" } else { "=" };
+            one.gets(&format!("SELECT count(*) FROM t WHERE made {comparison} now()"), "4").await;
+            one.gets("SELECT statement_timestamp() > now()", if begin.is_empty() { "f" } else { "t" }).await;
+            one.run("DELETE FROM t; COMMIT").await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_now_deletes_unarchived_rows() {
+    let scene = Scene::start(
+        "CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ); CREATE TABLE done (id INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT now());
+         CREATE MATERIALIZED VIEW due AS SELECT * FROM jobs WHERE due <= now()",
+    )
+    .await;
+    let (one, other) = (scene.administrator().await, scene.administrator().await);
+    for (begin, source) in BEGINS.into_iter().flat_map(|begin| [(begin, "jobs"), (begin, "due")]) {
+        one.run(
+            "DELETE FROM done; INSERT INTO jobs SELECT n, now() + n * INTERVAL '2 ms' FROM generate_series(1, 5000) n",
+        )
+        .await;
+        one.run(&format!("{begin}; INSERT INTO done (id) SELECT id FROM {source} WHERE due <= now(); SAVEPOINT s"))
+            .await;
+        pass_an_epoch(&other).await;
+        one.run("ROLLBACK TO s; DELETE FROM jobs WHERE due <= now(); COMMIT").await;
+        one.gets("SELECT count(*) FROM (SELECT id FROM jobs UNION ALL SELECT id FROM done) a", "5000").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_over_now_is_not_behind_its_transaction_and_now_never_goes_back() {
+    let scene = Scene::start(CLOCK).await;
+    let link = scene.administrator().await;
+    for (begin, comparison) in [("", "="), (BEGINS[0], ">="), (BEGINS[1], "=")] {
+        for query in
+            ["SELECT at FROM clock", "SELECT at FROM clock WHERE id = 1"].repeat(usize::from(!begin.is_empty()))
+        {
+            let at = link.ask(&format!("{begin}; {query}")).await;
+            link.gets(&format!("SELECT '{at}' {comparison} now(); COMMIT"), "t").await;
+        }
+        let before = link.ask("BEGIN; SELECT now(); COMMIT").await;
+        link.gets(&format!("{begin}; SELECT at {comparison} now(), now() >= '{before}' FROM clock"), "t,t").await;
+        link.run("COMMIT").await;
+    }
+    link.run("SELECT 1 WHERE false; SET timezone = 'UTC'").await;
+    assert!(link.0.query_one("SELECT at = now() FROM clock", &[]).await.unwrap().get::<_, bool>(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeatable_read_inserts_share_a_key() {
+    let scene =
+        &Scene::start("CREATE TABLE t (id INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (id, at))").await;
+    let insert = |begin| async move {
+        let link = scene.administrator().await;
+        for _ in 0..5 {
+            link.run(&format!(
+                "{begin}; INSERT INTO t VALUES (1, DEFAULT, 1); INSERT INTO t VALUES (1, DEFAULT, 2), (2, DEFAULT, 3)"
+            ))
+            .await;
+            // Only a default gives way. This names the row that it replaces.
+            link.gets("INSERT INTO t VALUES (2, now(), 4); SELECT n FROM t WHERE at = now(); COMMIT", "1 4").await;
+        }
+    };
+    join_all(BEGINS.repeat(2).into_iter().map(insert)).await;
+    scene.administrator().await.gets("SELECT count(*) FROM t", "60").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshots_of_one_epoch_do_not_replace_each_others_stamped_rows() {
+    let scene =
+        Scene::start(&format!("{CLOCK}; CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT now(), n INT)")).await;
+    let links = join_all((0..8).map(|_| scene.administrator())).await;
+    let insert = format!("{}; INSERT INTO t VALUES (DEFAULT, 1); COMMIT", BEGINS[1]);
+    let mut outcomes = join_all(links.iter().map(|link| link.ask(&insert))).await;
+    outcomes.retain(|outcome| outcome != "40001");
+    assert_eq!(outcomes.concat(), "");
+    links[0].gets("SELECT count(*) FROM t", &outcomes.len().to_string()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_now_hides_claimed_rows() {
+    let cluster = Cluster::start(
+        "CREATE TABLE jobs (id INT PRIMARY KEY, claimed TIMESTAMPTZ DEFAULT now()); CREATE MATERIALIZED VIEW board AS TABLE jobs",
+    )
+    .await;
+    for (id, relation) in ["jobs", "board"].into_iter().enumerate() {
+        let request = format!("INSERT INTO jobs (id) VALUES ({id}); SELECT id FROM {relation} WHERE claimed = now()");
+        assert_eq!(json!(cluster.client(0).sql(&request).await.unwrap().rows), json!([[id]]));
+    }
+}
