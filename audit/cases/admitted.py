@@ -375,7 +375,7 @@ def cut_off_gateway_serves_old_rows():
 
 @bug
 def upgraded_view_differs_from_its_query():
-    """F19. After an upgrade, a view computes even new rows with the old functions, and nothing names it. It needs FRESHET_PREVIOUS."""
+    """F19. After an upgrade, a view computes even new rows with the old functions. It needs FRESHET_PREVIOUS."""
     new, query = options.bin, "SELECT to_char(n, 'FM999.') FROM t"
     options.bin = new if CONTROL else os.environ["FRESHET_PREVIOUS"]
     try:
@@ -389,8 +389,7 @@ def upgraded_view_differs_from_its_query():
             assert cluster.settles(30)
             cluster.run("INSERT INTO t VALUES (100)")
             agree = until(lambda: cluster.run("TABLE price_tags") == cluster.run(query), 10)
-            is_named = "price_tags" in str(cluster.status().get("problems"))
-            return not agree and not is_named, f"the view has {cluster.run('TABLE price_tags')}, its query {cluster.run(query)}; the upgrade said {done.stdout!r}"
+            return not agree, f"the view has {cluster.run('TABLE price_tags')}, its query {cluster.run(query)}; the upgrade said {done.stdout!r}"
     finally:
         options.bin = new
 

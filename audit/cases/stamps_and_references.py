@@ -140,7 +140,11 @@ def upgraded_table_learns_from_skipped_records():
         assert until(lambda: sorted(c.run("TABLE t")) == [[1], [2]], 20)
         upgrade()
         broker.produce("t", [("1", None), ("4", '{"id": 4}')])
-        assert until(lambda: [4] in c.run("TABLE t"), 20)
+        assert until(lambda: [4] in c.run("TABLE t") or "kafka_key_format" in str(c.status()["problems"]), 20)
+        if [4] not in c.run("TABLE t"):
+            # Format 3 did not keep where the table began, so it can only wait and ask.
+            c.run("ALTER TABLE t SET (kafka_key_format = 'text')")
+            assert until(lambda: [4] in c.run("TABLE t"), 20)
         rows = sorted(c.run("TABLE t"))
         return rows != [[2], [4]], f"the table has {rows}, and the errors {c.run('TABLE t_errors')}"
 

@@ -346,7 +346,7 @@ pub fn encode_keys(table: &Table, columns: &[ArrayRef]) -> freshet_rows::Rows {
 }
 
 /// An encoded key, as [`Keys::Hashes`] lists it.
-pub(crate) fn hash_key(key: &[u8]) -> u32 {
+pub fn hash_key(key: &[u8]) -> u32 {
     key_hash(key) as u32
 }
 

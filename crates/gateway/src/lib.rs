@@ -40,7 +40,7 @@ pub use access::{Grant, JwtOptions};
 pub use copies::views_awaiting_copies;
 pub use error::{Error, Kind, Result};
 pub use freshet_sharing::TEAMS_FROM_WORKERS;
-pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, pack};
+pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, hash_key, pack};
 pub use late::EventTimes;
 pub use limits::{Cores, MEMORY_BYTES_MIN, Memory, hold_text};
 pub use listener::{Connections, Listener, Place};
@@ -179,6 +179,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().organize_teams());
             tasks.spawn(gateway.clone().adopt_forks());
             tasks.spawn(gateway.clone().tend_plans());
+            tasks.spawn(gateway.clone().rebuild_outdated_views());
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());
             tasks.spawn(gateway.clone().watch_complaints());

@@ -54,9 +54,7 @@ pub struct Status {
 }
 
 fn outdated_views(catalog: &freshet_plan::Catalog) -> Option<String> {
-    let outdated = catalog.views.iter().filter(|(id, view)| {
-        !view.definition.is_nameless && catalog.outdated.contains(&catalog.origin(catalog.original(**id)))
-    });
+    let outdated = catalog.views.iter().filter(|(id, view)| !view.definition.is_nameless && catalog.is_outdated(**id));
     let names = outdated.map(|(_, view)| format!("\"{}\"", view.name)).reduce(|all, next| all + ", " + &next)?;
     Some(format!(
         "an earlier release made these views, and they may differ from their queries: {names}. Create each again with \

@@ -1,7 +1,7 @@
 //! Finds the views whose rows may differ from their queries', because of a fault of the release that planned or ran them.
 //!
-//! Their state can't be rewritten, and a view over a retention would lose rows if it were built again. So they run on, and
-//! are noted in [`Catalog::outdated`].
+//! Their state can't be rewritten, and a view over a retention would lose rows if it were built again. So they are only noted in
+//! [`Catalog::outdated`]. The gateways then build those again that lose nothing by it.
 
 use freshet_plan::{Bound, Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Op, Plan, Type};
 use freshet_protocol::ViewId;

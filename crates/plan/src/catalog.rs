@@ -492,12 +492,16 @@ impl Catalog {
         });
     }
 
+    /// Whether a view's rows come from one that is [outdated](Catalog::outdated).
+    pub fn is_outdated(&self, view: ViewId) -> bool {
+        self.outdated.contains(&self.origin(self.original(view)))
+    }
+
     /// Whether an imported view is [outdated](Catalog::outdated) or keeps infinite times out of a table. Replacing it then
     /// builds it again, even with the same query.
     pub fn needs_new_plan(&self, view: ViewId) -> bool {
         let origin = self.origin(self.original(view));
-        self.outdated.contains(&origin)
-            || self.tables.values().any(|it| it.alterations.finite_for.contains_key(&origin))
+        self.is_outdated(view) || self.tables.values().any(|it| it.alterations.finite_for.contains_key(&origin))
     }
 
     /// Removes the views that are gone from [`Alterations::finite_for`], and gives the others their current names.

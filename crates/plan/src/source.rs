@@ -230,8 +230,8 @@ impl KafkaSource {
 impl Catalog {
     /// The columns of a table in which no row has a NULL.
     ///
-    /// If a row is deleted here just as Debezium updates it, the columns whose values are unavailable become NULL, even
-    /// those that are `NOT NULL`. So in a table of its changes only the key is certain.
+    /// Formats 2 and 3 may have NULL for a value that Debezium sent as unavailable, even in a column that is `NOT NULL`. So
+    /// in a table of its changes only the key is certain.
     pub fn never_null(&self, id: TableId) -> &[usize] {
         let table = &self.tables[&id];
         match self.sources.get(&id) {

@@ -183,9 +183,8 @@ impl Context {
             Verdict::Duplicate(_) | Verdict::Gap { .. } => Ok(false),
             Verdict::Unknown => Err(Error::unavailable("a table has been dropped or changed")),
             Verdict::Stopped(_) => Err(Error::table_stopped("a table that it feeds is stopped")),
-            Verdict::Overloaded | Verdict::Conflict | Verdict::TooManyProducers => {
-                Err(Error::overloaded("the cluster is too far behind"))
-            }
+            Verdict::Conflict => Err(Error::unavailable("others keep writing the rows whose values its records keep")),
+            Verdict::Overloaded | Verdict::TooManyProducers => Err(Error::overloaded("the cluster is too far behind")),
         }
     }
 }

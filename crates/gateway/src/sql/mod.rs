@@ -15,6 +15,7 @@ mod locks;
 pub(crate) mod members;
 mod now;
 mod order;
+mod outdated;
 mod point;
 mod policy_indexes;
 mod pools;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_kafka::{Bound, Fetcher, Item, Record};
+use freshet_plan::KafkaStart;
 use tokio::time::Instant;
 
 use super::feed::Feed;
@@ -29,6 +30,7 @@ impl Feed {
             (oldest.max(end.saturating_sub(OFFSETS_MAX)), self.topic.buffer_bytes(&self.context));
         let mut fetcher = Fetcher::new(self.client.clone(), bytes_max);
         fetcher.start(partition, next);
+        let mut earlier = KeyEvidence::default();
         while next < end {
             let (mut records, mut bytes) = (Vec::new(), 0);
             while next < end && bytes < bytes_max {
@@ -44,7 +46,11 @@ impl Feed {
                     Item::End(_) => next = end,
                 }
             }
-            evidence.add(self.learn_from(partition, records, *evidence).await?);
+            earlier.add(self.learn_from(partition, records, earlier).await?);
+        }
+        match self.topic.source.start {
+            KafkaStart::Earliest => evidence.add(earlier),
+            KafkaStart::Latest | KafkaStart::At(_) => evidence.add_earlier(earlier),
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 //! key is used only if it means the same in all formats that are left. If none is left, the topic's keys are not the table's.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use arrow::array::ArrayRef;
 use freshet_formats::{Format, decode};
@@ -26,7 +27,7 @@ mod tests;
 const FOREIGN: &str = "its key does not name its column, and rows have shown that the topic's keys are not the table's; give \
     the table the topic's key";
 const MISNAMED: &str =
-    "rows have shown that the field in the topic's keys is not the table's key, although it has its name";
+    "rows have shown that a field in the topic's keys is not the table's column, although it has its name";
 /// The bit of [`KeyEvidence::ruled_out`] which says that a key has named the table's column, with another value than its row.
 const NAMES: u8 = 1 << 7;
 const WIDER: &str = "it is a tombstone whose key has more fields than the table's, so it may be for another row; give the \
@@ -38,12 +39,16 @@ pub(super) const UNTOLD: &str = "the table is from an earlier release, and the t
     record's key means; if the topic's keys are the table's, name their format with ALTER TABLE .. SET (kafka_key_format = ..)";
 /// The bit of the mark that `freshet-import` sets.
 const IMPORTED: u64 = 1 << 16;
+/// Where the mark has [`KeyEvidence::doubted`].
+const DOUBTED_SHIFT: u32 = 17;
 
 /// What a topic's rows have shown of its keys. It only ever grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct KeyEvidence {
     /// A bit for each [`KeyFormat`], and [`NAMES`].
     ruled_out: u8,
+    /// The same bits, from records before the table's position. It may have begun after them, so they refuse no record.
+    doubted: u8,
     pub has_rows: bool,
     /// Whether an earlier release has read records, and kept no evidence of them.
     is_imported: bool,
@@ -53,24 +58,37 @@ impl KeyEvidence {
     /// Evidence counts only for the declaration that it was gathered under.
     pub fn from_mark(mark: u64, declared: Option<KeyFormat>) -> KeyEvidence {
         let none = KeyEvidence { is_imported: mark & IMPORTED != 0, ..KeyEvidence::default() };
-        let evidence = KeyEvidence { ruled_out: mark as u8, has_rows: mark >> 8 & 1 == 1, ..none };
+        let doubted = (mark >> DOUBTED_SHIFT) as u8;
+        let evidence = KeyEvidence { ruled_out: mark as u8, doubted, has_rows: mark >> 8 & 1 == 1, ..none };
         if evidence.to_mark(declared) == mark { evidence } else { none }
     }
 
     pub fn to_mark(self, declared: Option<KeyFormat>) -> u64 {
         let declared = declared.map_or(0, |format| format as u64 + 1);
         let imported = if self.is_imported { IMPORTED } else { 0 };
-        imported | declared << 9 | u64::from(self.has_rows) << 8 | u64::from(self.ruled_out)
+        let doubted = u64::from(self.doubted) << DOUBTED_SHIFT;
+        doubted | imported | declared << 9 | u64::from(self.has_rows) << 8 | u64::from(self.ruled_out)
     }
 
     /// Whether records that an earlier release has applied must be read again, for what they show.
     pub fn needs_earlier_records(self, table: &Table, source: &KafkaSource) -> bool {
-        self.is_imported && !self.has_rows && source.key_format.is_none() && only_key_column(table, source).is_some()
+        self.is_imported && !self.has_rows && source.key_format.is_none() && reads_keys(table, source)
     }
 
     pub fn add(&mut self, other: KeyEvidence) {
         self.ruled_out |= other.ruled_out;
         self.has_rows |= other.has_rows;
+    }
+
+    /// Adds what records have shown that the table may never have read.
+    pub fn add_earlier(&mut self, earlier: KeyEvidence) {
+        self.doubted |= earlier.ruled_out;
+        self.has_rows |= earlier.has_rows;
+    }
+
+    /// Whether the key of a record that has a row can still add anything.
+    pub fn is_open(self, table: &Table, source: &KafkaSource) -> bool {
+        reads_keys(table, source) && !self.are_foreign(source) && self.ruled_out & NAMES == 0
     }
 
     fn rule_out(&mut self, format: KeyFormat) {
@@ -94,8 +112,13 @@ impl KeyEvidence {
     }
 }
 
+/// Whether some column of the table's key comes from the fields of a tombstone's key.
+fn reads_keys(table: &Table, source: &KafkaSource) -> bool {
+    table.key.iter().flatten().any(|at| !source.included.contains_key(at))
+}
+
 /// The column that a key which is only a value would stand for. Any other key is an object, whose format is never in doubt.
-pub(super) fn only_key_column(table: &Table, source: &KafkaSource) -> Option<usize> {
+fn only_key_column(table: &Table, source: &KafkaSource) -> Option<usize> {
     let &[column] = table.key.as_deref()? else { return None };
     (!source.included.contains_key(&column)).then_some(column)
 }
@@ -123,7 +146,7 @@ impl Key {
 impl<'a> Translator<'a> {
     /// The key of the row that a tombstone deletes.
     pub(super) fn deleted_key(&mut self, bytes: &[u8]) -> Result<Key, String> {
-        if self.table.key.iter().flatten().all(|at| self.source.included.contains_key(at)) {
+        if !reads_keys(self.table, self.source) {
             return Ok(Key { json: one_line(b"{}")?, change: None });
         }
         let key = self.certain_key(bytes)?;
@@ -159,8 +182,9 @@ impl<'a> Translator<'a> {
         let missing = Vec::from_iter(wanted.iter().filter(is_missing));
         if missing.is_empty() {
             // The key in Debezium's delete may be a filler.
-            if let Some(column) = only_key_column(table, source).filter(|_| operation != Operation::Delete) {
-                self.learn(line.record, &line.json, given.get(&column).map(|(_, json)| *json));
+            if operation != Operation::Delete && reads_keys(table, source) {
+                let own = wanted.iter().filter_map(|at| Some((*at, given.get(at)?.1)));
+                self.learn(line, &own.collect());
             }
             return Ok(());
         }
@@ -184,37 +208,73 @@ impl<'a> Translator<'a> {
         Ok(())
     }
 
-    /// Rules out the formats in which the record's key is not that of its `row`, whose field for it is `own`.
-    fn learn(&mut self, record: &Record, row: &[u8], own: Option<&str>) {
-        let operation = if own.is_some() { Operation::Delete } else { Operation::Insert };
-        let Some(bytes) = record.key.as_ref().filter(|key| !key.is_empty()) else {
-            self.evidence.has_rows = self.evidence.has_rows || self.decoded_key(row, operation).is_some();
-            return;
-        };
+    /// Compares a row with its record's key. `own` has the row's fields for the table's key, by their columns.
+    fn learn(&mut self, row: &Line, own: &BTreeMap<usize, &str>) {
         let mut evidence = KeyEvidence { has_rows: true, ..self.evidence };
-        let mut is_misnamed = false;
-        for format in self.evidence.left(self.source) {
-            let (is_named, key) = self.key_in(format, bytes).map(|key| (!key.is_bare(), key.json)).unwrap_or_default();
-            let fields = object(&key).unwrap_or_default();
-            if self.keys.by_column(&fields).unwrap_or_default().values().any(|(_, json)| Some(*json) == own) {
-                continue;
+        if let Some(bytes) = row.record.key.as_ref().filter(|key| !key.is_empty()) {
+            let may_be_bare = only_key_column(self.table, self.source).is_some();
+            for format in self.evidence.left(self.source).filter(|_| may_be_bare) {
+                if self.key_in(format, bytes).ok().and_then(|key| self.is_key_of(&key, row, own)) != Some(true) {
+                    evidence.rule_out(format);
+                }
             }
-            // A record that is no row tells nothing.
-            let Some(of_row) = self.decoded_key(row, operation) else { return };
-            let of_key = self.decoded_key(&key, Operation::Delete);
-            if of_key != Some(of_row) {
-                evidence.rule_out(format);
-                is_misnamed |= is_named && of_key.is_some();
+            if evidence.ruled_out & NAMES == 0 && (!may_be_bare || evidence.are_foreign(self.source)) {
+                for format in evidence.formats(self.source) {
+                    let named = self.key_in(format, bytes).ok().filter(|key| !key.is_bare());
+                    if named.and_then(|key| self.is_key_of(&key, row, own)) == Some(false) {
+                        evidence.ruled_out |= NAMES;
+                    }
+                }
             }
         }
-        if is_misnamed && evidence.are_foreign(self.source) {
-            evidence.ruled_out |= NAMES;
+        // A record that is no row tells nothing.
+        if evidence != self.evidence && self.key_of_row(row, own).is_some() {
+            self.evidence = evidence;
         }
-        self.evidence = evidence;
+    }
+
+    /// Whether a tombstone with this key would delete this row. `None` if it would delete none.
+    fn is_key_of(&mut self, key: &Key, row: &Line, own: &BTreeMap<usize, &str>) -> Option<bool> {
+        let fields = object(&key.json)?;
+        let given = self.keys.by_column(&fields).ok()?;
+        let mut is_spelled_alike = true;
+        for at in self.table.key.iter().flatten().filter(|at| !self.source.included.contains_key(at)) {
+            let json = given.get(at).map(|(_, json)| json);
+            if json.is_none() && !self.table.is_generated(*at) {
+                return None;
+            }
+            is_spelled_alike &= json.is_some() && json == own.get(at);
+        }
+        Some(
+            is_spelled_alike
+                || self.stored_key(row.record, &key.json, Operation::Delete)? == self.key_of_row(row, own)?,
+        )
+    }
+
+    fn key_of_row(&mut self, row: &Line, own: &BTreeMap<usize, &str>) -> Option<Vec<ArrayRef>> {
+        let is_given = |at: &usize| own.contains_key(at) || self.source.included.contains_key(at);
+        let operation =
+            if self.table.key.iter().flatten().all(is_given) { Operation::Delete } else { Operation::Insert };
+        self.stored_key(row.record, &row.json, operation)
+    }
+
+    /// As [`Self::decoded_key`], with the columns that the table includes from the record.
+    fn stored_key(&mut self, record: &Record, json: &[u8], operation: Operation) -> Option<Vec<ArrayRef>> {
+        let line = self.include(Line { record, json: json.to_vec(), spelling: None }, 0).ok()?;
+        self.decoded_key(&line.json, operation)
+    }
+
+    /// What a key means by all the evidence. Only what the table has read itself can have the key refused.
+    fn certain_key(&mut self, bytes: &[u8]) -> Result<Key, String> {
+        let own = self.evidence;
+        self.evidence.ruled_out |= own.doubted;
+        let key = self.key_in_all_formats(bytes);
+        self.evidence = own;
+        key.or_else(|_| self.key_in_all_formats(bytes).and(Err(UNTOLD.to_owned())))
     }
 
     /// What a key means in every format that it may have.
-    fn certain_key(&mut self, bytes: &[u8]) -> Result<Key, String> {
+    fn key_in_all_formats(&mut self, bytes: &[u8]) -> Result<Key, String> {
         if self.evidence.ruled_out & NAMES != 0 {
             return Err(MISNAMED.to_owned());
         }

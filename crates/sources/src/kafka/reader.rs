@@ -1,13 +1,15 @@
 //! Turns a topic's records into batches, until another gateway seals one first.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use freshet_gateway::hash_key;
 use freshet_kafka::{Bound, Cleanup, Fetcher, Item};
 use freshet_plan::{Included, Value};
+use freshet_protocol::gateway::{Keys, Read, WrittenKeys};
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_uplink::{UnstoredWrite, Upload};
@@ -362,12 +364,16 @@ impl Reader {
             return Ok(None);
         }
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
+        let keeps_values = keys.iter().any(|write| write.kept() != 0);
+        let hashes = keeps_values.then(|| BTreeSet::from_iter(keys.iter().map(|write| hash_key(&write.key))));
+        let mut read_at = None;
         if !self.has_unusual_keys {
             let updated: HashSet<_> = keys.iter().filter(|it| it.kept() != 0).map(|it| it.key.clone()).collect();
             keys.retain(|write| updated.contains(&write.key));
         }
         if !keys.is_empty() {
-            let stored = stored::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
+            let (stored, epoch) = stored::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
+            read_at = Some(epoch);
             let conflicts = stored::conflicts(&self.feed.topic.table, keys, stored);
             if !conflicts.is_empty() {
                 drop(writes);
@@ -386,6 +392,12 @@ impl Reader {
         self.has_truncated_rows |= has_truncation;
         if self.has_truncated_rows {
             self.feed.note_truncated_rows(&mut upload);
+        }
+        // A statement may delete a row after it was read, and so take away the values that the batch keeps.
+        if let Some((hashes, epoch)) = hashes.zip(read_at) {
+            let keys = Keys::Hashes(hashes.into_iter().collect());
+            upload.batch.keys = vec![WrittenKeys { table: self.feed.topic.id, keys, is_checked: true }];
+            upload.batch.read = Some(Read { epoch, expires: None, lock: None });
         }
         upload.writes = writes;
         Ok(Some((upload, rejected)))

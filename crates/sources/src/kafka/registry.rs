@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::RwLock;
 
 use super::avro::{SchemaId, Schemas, TooLarge, WriterSchema, unframe};
-use super::keys::{KeyEvidence, only_key_column, unframe_key};
+use super::keys::{KeyEvidence, unframe_key};
 use super::{Topic, protobuf};
 use crate::{Context, shortened};
 
@@ -88,7 +88,7 @@ impl Registry {
             Some(SchemaId { number: unframe_key(record.key.as_ref().filter(|_| may_be_framed)?)?.0, is_key: true })
         };
         let mut ids = BTreeSet::new();
-        if only_key_column(table, source).is_some() && !keys.are_foreign(source) {
+        if keys.is_open(table, source) {
             ids = BTreeSet::from_iter(records.iter().filter_map(of_key)).into_iter().take(TRIED_IDS_MAX).collect();
         }
         ids.extend(records.iter().filter_map(|record| of_value(record)));

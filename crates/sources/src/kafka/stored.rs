@@ -86,10 +86,11 @@ pub(super) fn conflicts(table: &Table, mut writes: Vec<KeyWrite>, mut rows: Stor
 /// Reads the rows that these writes are to, as all sealed batches have left them.
 ///
 /// Different keys may be read at different epochs. If another batch of the topic comes in between, the log refuses the
-/// one that these writes are for.
-pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]) -> Result<Stored, String> {
+/// one that these writes are for. None is read before the epoch that this returns.
+pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]) -> Result<(Stored, Epoch), String> {
     gateway.uplink.sync().await.map_err(|_| "no coordinator answers")?;
-    let mut least = gateway.uplink.cluster().sealed_epoch().unwrap_or_default();
+    let first = gateway.uplink.cluster().sealed_epoch().unwrap_or_default();
+    let mut least = first;
     let mut rows: Stored = writes.iter().map(|write| (write.key.clone(), (None, 0))).collect();
     let mut unread = lookups(&topic.table, &rows);
     let (source, reader) = (Source::Table(topic.id), RowReader::new(topic));
@@ -129,7 +130,7 @@ pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]
         }
         least = at.epoch.next();
     }
-    Ok(rows)
+    Ok((rows, first))
 }
 
 /// Passes on all rows of a table. Returns `false` if the workers have moved on from the epoch before the last.

@@ -1,5 +1,6 @@
 //! `ALTER .. RESUME`. A view over a retention goes on from what the log has [kept](freshet_protocol::kept) of it, and any
 //! other is backfilled again. Neither is done to a view that runs in any pool, nor the first to one that is not named.
+//! A view that runs is only built again, beside itself, if it is outdated.
 //!
 //! The catalog does not know what is stopped, so the caller says that, by id.
 
@@ -43,10 +44,25 @@ impl Definer<'_> {
                         name,
                         format!("the pool \"{pool}\" has stopped \"{name}\", which another pool still serves"),
                     )),
-                    None => Ok(false),
+                    None => self.rebuild_if_outdated(view),
                 };
             }
         }
+        Ok(true)
+    }
+
+    /// Builds an [outdated](freshet_plan::Catalog::outdated) view and its readers again, unless one of them would lose rows
+    /// or is stopped. Tells whether it did.
+    fn rebuild_if_outdated(&mut self, view: ViewId) -> Result<bool> {
+        let views = Vec::from_iter([view].into_iter().chain(self.all_readers([Relation::View(view)])));
+        let must_stay = |id: &ViewId| self.has_history(*id) || self.stops.views.contains_key(id);
+        if !self.catalog.is_outdated(view)
+            || self.catalog.views[&view].definition.is_nameless
+            || views.iter().any(must_stay)
+        {
+            return Ok(false);
+        }
+        views.into_iter().try_for_each(|id| self.make_again(id))?;
         Ok(true)
     }
 

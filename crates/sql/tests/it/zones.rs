@@ -161,3 +161,26 @@ fn replaced_view_keeps_no_outdated_plan() {
     let new = define(&mut catalog, view);
     assert!(new != old && !catalog.needs_new_plan(new));
 }
+
+#[test]
+fn an_outdated_view_is_built_again_unless_that_loses_rows() {
+    for (options, reader, is_rebuilt) in [
+        ("", "SELECT * FROM v", true),
+        ("WITH (retention = '1 day')", "SELECT * FROM v", false),
+        ("", "SELECT * FROM v JOIN log USING (n)", false),
+    ] {
+        let mut catalog = freshet_plan::Catalog::default();
+        let ddl = format!(
+            "CREATE TABLE t (n INT) {options}; CREATE TABLE log (n INT) WITH (retention = '1 day');
+             CREATE MATERIALIZED VIEW v AS SELECT *, to_char(n, 'FM9.') FROM t; CREATE MATERIALIZED VIEW w AS {reader};
+             ALTER TABLE t ADD later INT"
+        );
+        freshet_sql::define(&mut catalog, &parse(&ddl).unwrap()).unwrap();
+        let (old, resume) = (*catalog.views.keys().next().unwrap(), parse("ALTER MATERIALIZED VIEW v RESUME").unwrap());
+        catalog.outdated.insert(old);
+        assert_eq!(freshet_sql::define(&mut catalog, &resume).unwrap(), is_rebuilt);
+        let (&new, view) = catalog.views.iter().next().unwrap();
+        assert_eq!((catalog.is_outdated(new), view.columns.len()), (!is_rebuilt, 2));
+        assert!(!freshet_sql::define(&mut catalog, &resume).unwrap());
+    }
+}

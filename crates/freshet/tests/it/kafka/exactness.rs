@@ -152,6 +152,29 @@ async fn unavailable_value_becomes_null() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_row_does_not_come_back_without_its_unavailable_value() {
+    const ROWS: u64 = 60;
+    let broker = Mock::start(1);
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let (client, producer) = (cluster.client(), Producer::new(broker.address(), &[]));
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT) WITH ({})", source(broker.address()));
+    client.sql(&create).await.unwrap();
+    let record =
+        |id: u64, n: u64, body: &str| (0, String::new(), Some(json!({"id": id, "n": n, "body": body}).to_string()));
+    producer.send((0..ROWS).map(|id| record(id, 0, "long"))).await;
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[ROWS]])).await;
+    for id in 0..ROWS {
+        let delete = async {
+            tokio::time::sleep(Duration::from_millis(id % 20)).await;
+            client.sql(&format!("DELETE FROM t WHERE id = {id}")).await.unwrap();
+        };
+        tokio::join!(producer.send([record(id, 1, "__debezium_unavailable_value")]), delete);
+    }
+    producer.send([record(ROWS, 0, "last")]).await;
+    until_rows(&cluster, "SELECT id, body FROM t", json!([[ROWS, "last"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn truncated_source_looks_fresh() {
     let broker = Mock::start(1);
     let (_directory, cluster) = cluster(|layout| layout).await;

@@ -313,7 +313,7 @@ impl<'a> Reader<'a> {
     fn kept(&self, column: usize, is_key: bool) -> Result<u64, String> {
         let table = self.table;
         let spaces = (column..table.columns.len()).find(|at| table.spelled_by(*at) == Some(column)).unwrap_or(column);
-        // If the row is deleted here at the same moment, the column becomes NULL. See `Catalog::never_null`.
+        // The batch has NULL in place of the value. See `Catalog::never_null`.
         let must_not_be_null = self.source.envelope == Envelope::None && table.required.contains(&column);
         // The row that has the value may have expired.
         if is_key || spaces >= 64 || table.key.is_none() || must_not_be_null || table.expiry.is_some() {

@@ -109,6 +109,46 @@ fn an_imported_table_waits_for_a_key_that_a_new_one_refuses() {
     }
 }
 
+#[test]
+fn a_key_of_several_columns_is_compared_with_its_rows() {
+    let (row, tombstone) = (Some(r#"{"shop": 1, "id": 2}"#), (r#"{"shop": 1, "id": 2}"#, None));
+    for (key, expected) in [
+        (r#"{"shop": 1, "id": 2}"#, "- 1, 2"),
+        (r#"{"id": "2", "SHOP": 1}"#, "- 1, 2"),
+        (r#"{"shop": 1}"#, "- 1, 2"),
+        ("", "- 1, 2"),
+        (r#"{"shop": 1, "id": 7}"#, "! has its name"),
+        (r#"{"schema": null, "payload": {"shop": 2, "id": 1}}"#, "! has its name"),
+    ] {
+        let fed = Fed::new("shop INT, id INT, PRIMARY KEY (shop, id)", "");
+        check(fed.records(&[(key, row), tombstone]), &["+ 1, 2", expected]);
+    }
+}
+
+#[test]
+fn names_are_compared_after_the_keys_are_known_to_be_foreign() {
+    let records = [("shop", Some(r#"{"id": 2}"#)), (r#"{"id": 7}"#, Some(r#"{"id": 1}"#)), (r#"{"id": 1}"#, None)];
+    check(Fed::new("id INT PRIMARY KEY", "").records(&records), &["+ 2", "+ 1", "! has its name"]);
+}
+
+#[test]
+fn upgraded_table_learns_from_skipped_records() {
+    let (waits, row) = (&*format!("! {UNTOLD}"), Some(r#"{"id": 7}"#));
+    let fed = Fed::new("id INT PRIMARY KEY", "");
+    for (skipped, own, expected) in
+        [("7", "7", "- 7"), ("test", "7", waits), ("\0\0\0\x07", "7", waits), ("test", "8", "! not the table's")]
+    {
+        let (mut earlier, mut evidence) = (0, KeyEvidence::from_mark(IMPORTED, None));
+        fed.records_after(&mut earlier, &[(skipped, row)]);
+        evidence.add_earlier(KeyEvidence::from_mark(earlier, None));
+        let mut mark = evidence.to_mark(None);
+        check(fed.records_after(&mut mark, &[(own, row)]), &["+ 7"]);
+        check(fed.records_after(&mut mark, &[("7", None)]), &[expected]);
+        let declared = Fed::new("id INT PRIMARY KEY", ", kafka_key_format = 'text'");
+        check(declared.records_after(&mut mark, &[("7", None)]), &["- 7"]);
+    }
+}
+
 /// A key's type, the name of its format, whether it needs a registry, and how it writes a key that prints as this text.
 type Form = (&'static str, &'static str, Option<bool>, fn(&str) -> Vec<u8>);
 
