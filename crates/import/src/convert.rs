@@ -72,7 +72,9 @@ pub fn page(old: &old::epochs::Page) -> Result<Page> {
 }
 
 pub fn index(old: &old::epochs::Index) -> Result<Index> {
-    Tree::of(old).into_type()
+    let mut tree = Tree::of(old);
+    tree.edit("Index", |index| index.take("merging_since").and_then(|_| index.add("pending", NONE)))?;
+    tree.into_type()
 }
 
 /// Formats 2 and 3 have the same identity.

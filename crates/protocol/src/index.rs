@@ -6,6 +6,7 @@ use std::hash::Hash;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
+use crate::author::Pending;
 use crate::{Epoch, Extent, ObjectKey, Vnode};
 
 /// The sections that, applied in order to nothing, give a vnode's state. Most lie in earlier checkpoints' objects.
@@ -37,9 +38,8 @@ pub struct Index {
     extents: Vec<ShortExtent>,
     /// They name positions in `extents`.
     chains: BTreeMap<Vnode, Chain<u32>>,
-    /// Set while a merge is writing sorted runs that a later checkpoint will name. Its objects were born in this epoch,
-    /// so no state object that is as young may be collected.
-    pub merging_since: Option<Epoch>,
+    /// What the collector must spare for later checkpoints. `None` in one that was imported, whose author has ended.
+    pub pending: Option<Pending>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,7 +81,7 @@ impl Index {
         let chains = chains.collect();
         let shorten = |Extent { object, offset, len }| ShortExtent { object: objects.number(object), offset, len };
         let extents = extents.items.into_iter().map(shorten).collect();
-        Index { objects: objects.items, extents, chains, merging_since: None }
+        Index { objects: objects.items, extents, chains, pending: None }
     }
 
     /// Every object that a chain leads through, or that holds a sorted run.

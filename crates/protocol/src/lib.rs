@@ -4,6 +4,7 @@
 //! crates build, and can be simulated, without Arrow.
 
 mod admission;
+pub mod author;
 pub mod backlog;
 pub mod bundle;
 pub mod control;

@@ -59,6 +59,11 @@ fn trailer<'a>(key: ObjectKey, pieces: impl IntoIterator<Item = &'a Bytes>) -> [
 }
 
 impl Object {
+    /// Starts an object under a key that nobody else will use.
+    pub fn new(key: ObjectKey) -> Object {
+        Object { key, payload: PutPayloadMut::new().with_block_size(CHUNK_BYTES), size: 0 }
+    }
+
     /// The key under which the object will be stored.
     pub fn key(&self) -> ObjectKey {
         self.key
@@ -121,11 +126,7 @@ fn coalesce(extents: &[Extent]) -> Vec<Request> {
 impl Store {
     /// Starts an object under a fresh key. See [`ObjectKey::born`].
     pub fn object(&self, kind: Kind, born: Epoch) -> Object {
-        Object {
-            key: ObjectKey { kind, born, nonce: self.nonce() },
-            payload: PutPayloadMut::new().with_block_size(CHUNK_BYTES),
-            size: 0,
-        }
+        Object::new(ObjectKey { kind, born, nonce: self.nonce() })
     }
 
     /// Writes the object, and returns once it is durable.

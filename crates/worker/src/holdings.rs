@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshet_protocol::control::{Assignment, Saved, Sources};
 use freshet_protocol::index::Chain;
 use freshet_protocol::step::Step;
-use freshet_protocol::{Epoch, Extent, Vnode};
+use freshet_protocol::{Epoch, Extent, ObjectKey, Vnode};
 
 use crate::checkpoint::{Adoption, Part, RecentSaves, Sweep, distinct_links};
 
@@ -54,6 +54,11 @@ impl Holdings {
 
     pub fn uploaded(&mut self, part: Part) {
         self.uncommitted = Some(part);
+    }
+
+    /// Forgets the part that is not committed, if its index is among these objects.
+    pub fn withdraw(&mut self, objects: &[ObjectKey]) {
+        self.uncommitted.take_if(|part| objects.contains(&part.saved.index.object));
     }
 
     /// The log has named this part. Gives its step, unless that is old news.

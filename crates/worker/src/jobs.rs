@@ -26,6 +26,7 @@ use crate::checkpoint::{Captured, Capturing, Destination, Save};
 use crate::member::{Io, Member, Phase};
 use crate::node::Worker;
 use crate::pipeline::Runnable;
+use crate::spilling::Merging;
 
 /// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
 const LOAD_BYTES_PER_THREAD: usize = 1024 * 1024;
@@ -268,7 +269,7 @@ impl Worker {
             is_moving: order.is_moving,
             other_members: member.assignment.topology.hub_of.len() - 1,
             merged: member.merging.as_ref().map(|merging| merging.changes.clone()).unwrap_or_default(),
-            merging_since: member.merging.as_ref().map(|merging| merging.since),
+            pending: Some(member.merging.as_ref().and_then(Merging::pending).unwrap_or(member.keys.pending())),
             chains: self.holdings.owned_chains(),
             changed_bytes: self.holdings.changed_bytes,
             chain_epochs_max: self.holdings.recent_saves.note(Instant::now(), upto.epoch),
@@ -372,7 +373,8 @@ impl Worker {
             (Outcome::Captured(captured), Some(member)) if captured.step() == member.save_ordered => {
                 let turn = member.upload_turn.max(Instant::now());
                 let allowance = captured.allowance();
-                let destination = Destination::new(self.store.clone(), &self.config, self.arrangement.clone());
+                let draft = member.draft.insert(member.keys.draft()).clone();
+                let destination = Destination::new(self.store.clone(), &self.config, self.arrangement.clone(), draft);
                 let upload = async move {
                     if turn > Instant::now() {
                         tokio::time::sleep_until(turn).await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, Route};
+use freshet_protocol::author::Author;
 use freshet_protocol::control::{Assignment, Fault, SaveOrder};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::peer::Envelope;
@@ -21,7 +22,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use tracing::Instrument;
 
-use crate::checkpoint::Part;
+use crate::checkpoint::{Draft, Keys, Part};
 use crate::jobs::Saving;
 use crate::loader::Parcel;
 use crate::peers::Peers;
@@ -38,7 +39,7 @@ pub enum Io {
     /// An epoch that could not be read, with its catalog.
     Untrimmed(Box<Work>, Bytes),
     Uploaded(Result<Part, RunError>),
-    /// An upload was given up for a later checkpoint.
+    /// An upload was given up for a later checkpoint, or what it had written was deleted.
     Superseded,
     Merged(Result<(), RunError>),
 }
@@ -73,6 +74,9 @@ pub struct Member {
     reading: BTreeMap<Epoch, Instant>,
     /// When the upload in `io` began, how long it may well take, and how to give it up.
     pub uploading: Option<(Instant, Duration, AbortHandle)>,
+    pub keys: Keys,
+    /// Our newest part, while it is not committed, and can have been reported only over the present connection.
+    pub draft: Option<Draft>,
     /// The newest committed checkpoint, and the one before it.
     pub committed: [Step; 2],
     /// When we heard of the newest.
@@ -128,6 +132,8 @@ impl Member {
             io: FuturesUnordered::new(),
             reading: BTreeMap::new(),
             uploading: None,
+            keys: Keys::new(Author { generation: assignment.generation, rank: assignment.me }, store),
+            draft: None,
             committed: [checkpoint; 2],
             committed_at: Instant::now(),
             readable: checkpoint.whole_epoch(),

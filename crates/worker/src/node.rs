@@ -173,6 +173,7 @@ pub async fn run(
             event = leader.recv(network) => match event {
                 LinkEvent::Connecting => {
                     worker.leader_tick = None;
+                    worker.member.iter_mut().for_each(|member| member.draft = None);
                     let hello = Report::Hello(worker.identity.clone().into(), reported.clone());
                     leader.send(&mut worker.network, Message::Report(hello));
                 }

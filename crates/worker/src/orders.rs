@@ -5,11 +5,12 @@ use freshet_protocol::engine::Layout;
 use freshet_protocol::step::{Part, Step};
 use freshet_protocol::trace::Activity;
 use freshet_protocol::{CatalogVersion, Extent, Peer, Rank, VNODES};
+use futures::FutureExt;
 use tokio::time::Instant;
 
 use crate::jobs::Chore;
 use crate::loader::Loader;
-use crate::member::Member;
+use crate::member::{Io, Member};
 use crate::node::Worker;
 
 impl Worker {
@@ -30,11 +31,7 @@ impl Worker {
                     save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
                 (member.save_ordered, member.save_pending) = (save.step, Some(save));
                 member.upload_turn = Instant::now() + turn;
-                // An earlier upload may be waiting for room in the store, and so may a merge of what has been dropped.
-                if let Some((.., upload)) = member.uploading.take() {
-                    upload.abort();
-                    member.merging.take_if(|merging| merging.changes.is_empty());
-                }
+                self.give_up_part();
             }
             (Order::Committed(part), _) => self.commit(part),
             (Order::Host(hosting), _) => {
@@ -59,7 +56,28 @@ impl Worker {
         }
     }
 
+    /// A leader that orders a later checkpoint will never log the earlier one. In a full store, the later one may fit only
+    /// without the earlier one's objects, which the collector must spare until then. So we delete them.
+    fn give_up_part(&mut self) {
+        let Some(member) = &mut self.member else { return };
+        let mut objects = member.draft.take().map(|draft| draft.objects()).unwrap_or_default();
+        // An earlier upload may be waiting for room in the store, and so may a merge of what has been dropped.
+        if let Some((.., upload)) = member.uploading.take() {
+            upload.abort();
+            let merging = member.merging.take_if(|merging| merging.changes.is_empty());
+            objects.extend(merging.into_iter().flat_map(|merging| merging.draft.objects()));
+        }
+        self.holdings.withdraw(&objects);
+        if !objects.is_empty() {
+            let (store, paths) = (self.store.clone(), objects.iter().map(ToString::to_string).collect());
+            member.io.push(async move { store.delete(paths).await }.map(|()| Io::Superseded).boxed());
+        }
+    }
+
     fn commit(&mut self, part: Extent) {
+        if let Some(member) = &mut self.member {
+            member.draft.take_if(|draft| draft.objects().contains(&part.object));
+        }
         if let (Some(step), Some(member)) = (self.holdings.commit(part), &mut self.member) {
             member.committed(step);
         }

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
+use freshet_protocol::author::Pending;
 use freshet_protocol::control::{Round, Sources};
 use freshet_protocol::runs::{RunChange, RunError, RunJob};
 use freshet_protocol::{Epoch, Extent, Generation};
@@ -11,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 
 use crate::cache::Wanted;
-use crate::checkpoint::Destination;
+use crate::checkpoint::{Destination, Draft};
 use crate::jobs::{Chore, Outcome, Task};
 use crate::loader::read_chains;
 use crate::node::Worker;
@@ -20,12 +21,19 @@ use crate::node::Worker;
 pub struct Merging {
     /// Its objects are born in this epoch, which was after the last checkpoint when it began.
     pub since: Epoch,
+    pending: Pending,
+    pub draft: Draft,
     running: Option<BoxFuture<'static, Result<Vec<RunChange>, RunError>>>,
     /// Empty until it has ended.
     pub changes: Vec<RunChange>,
 }
 
 impl Merging {
+    /// What covers its objects, unless it has ended. A checkpoint that begins then has them.
+    pub fn pending(&self) -> Option<Pending> {
+        self.changes.is_empty().then_some(self.pending)
+    }
+
     /// Ready once, when it ends.
     pub fn poll_end(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), RunError>> {
         let Some(running) = &mut self.running else { return Poll::Pending };
@@ -116,9 +124,11 @@ impl Worker {
     pub(crate) fn start_merges(&mut self, generation: Generation, jobs: Vec<RunJob>) {
         if let Some(member) = self.member.as_mut().filter(|_| generation == self.generation && !jobs.is_empty()) {
             let since = member.committed[0].whole_epoch().next();
-            let running =
-                Destination::new(self.store.clone(), &self.config, self.arrangement.clone()).run(jobs, since).boxed();
-            member.merging = Some(Merging { since, running: Some(running), changes: Vec::new() });
+            let (pending, draft) = (member.keys.pending(), member.keys.draft());
+            let destination =
+                Destination::new(self.store.clone(), &self.config, self.arrangement.clone(), draft.clone());
+            let running = Some(destination.run(jobs, since).boxed());
+            member.merging = Some(Merging { since, pending, draft, running, changes: Vec::new() });
         }
     }
 
@@ -266,7 +276,8 @@ mod tests {
         let merge = RunChange { vnode: Vnode(0), section: Default::default(), added: Vec::new(), removed: Vec::new() };
         let member = worker.member.as_mut().unwrap();
         member.phase = Phase::Running;
-        member.merging = Some(Merging { since: Epoch(1), running: None, changes: vec![merge.clone()] });
+        let (pending, draft) = (member.keys.pending(), member.keys.draft());
+        member.merging = Some(Merging { since: Epoch(1), pending, draft, running: None, changes: vec![merge.clone()] });
         member.fail(Fault::Severed(vec![Rank(1)]));
 
         worker.holdings.adoption = Some(Adoption {

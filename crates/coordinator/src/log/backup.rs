@@ -160,7 +160,7 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     let source = Source { store: from, imported: None, may_be_shortened: false };
     let (mut lease, copy) =
         (Lease::on(from, config.collect_interval).await, async |key| from.copy_object(key, to).await);
-    let outcome = visit_live_objects(config, source, &mut lease, present, copy).await;
+    let outcome = visit_live_objects(config, source, &mut lease, present.clone(), copy).await;
     lease.release().await;
     let (mut ledger, copied) = outcome?;
     if ledger.next_entry == 0 {
@@ -177,7 +177,10 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     to.delete(older.map(|number| path(SNAPSHOTS, number)).collect()).await;
     let mut collector = Collector::new(log, config.orphan_epochs);
     collector.collect(&ledger).await?;
-    collector.delete_garbage().await?;
+    // Another backup to this place may be copying the state of generations that our ledger does not know.
+    let saved = ledger.oldest_checkpoint();
+    collector.spare_state(|key| key.born > saved && !present.contains(key));
+    collector.delete_garbage(&ledger).await?;
     Ok(Copied { damaged, ..copied })
 }
 
@@ -272,6 +275,7 @@ async fn visit_live_objects(
             };
             // A twin B has nothing that twin A lacks, and would double the size of the copy.
             ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);
+            ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
             tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
             let live = collector.live(&ledger).await;
             Ok::<_, StoreError>((ledger, live))

@@ -4,8 +4,8 @@
 //! old to be named later, no later ledger refers to either. A backup of an earlier ledger may, so what its
 //! [lease](super::lease) claims is spared.
 //!
-//! A replica without members writes nothing, and may stay so for days while it keeps a sink's backlog. So its checkpoint
-//! holds up the collection of nobody's state, if the log shows after the listing that it has had no members meanwhile.
+//! State is judged by its [author](freshet_protocol::author) and not by its age, so a replica that stands still keeps only
+//! its own objects. A ledger knows nothing of later generations, so the log is read to its end before state is deleted.
 //!
 //! A table may retain more segments than a coordinator can hold the names of. So a listing is only counted, by the
 //! *window* of epochs in which each segment was born, and a bounded number of names is compared with the history's
@@ -15,14 +15,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use freshet_protocol::backlog::OwedToSinks;
+use freshet_protocol::author::{self, Author};
 use freshet_protocol::index::Index;
-use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+use freshet_protocol::{Epoch, Extent, Generation, Kind, ObjectKey, Rank};
 use freshet_store::StoreError;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::lease::Leases;
-use super::{Ledger, Log, Page, PageRef, Position, ReplicaLedger};
+use super::{Ledger, Log, Page, PageRef, Position};
 
 /// Indexes or pages read at once.
 const READS_MAX: usize = 16;
@@ -40,9 +40,9 @@ pub struct Collector {
     settled: BTreeMap<u64, Settled>,
     /// The oldest segment that the last round judged, if it left older ones for later.
     cursor: Option<ObjectKey>,
-    /// Found in the last round, by a ledger that ended at `judged_at`.
+    /// Found in the last round, by a ledger that ended at `judged_at`, with that generation.
     garbage: Vec<ObjectKey>,
-    judged_at: Option<Position>,
+    judged_at: Option<(Position, Generation)>,
     leases: Leases,
     /// The garbage that a lease kept from the last deletion, each with where the first ledger ended that did not need it.
     spared: BTreeMap<ObjectKey, u64>,
@@ -58,15 +58,14 @@ struct Settled {
 struct Live {
     /// Those that it refers to.
     objects: BTreeSet<ObjectKey>,
-    /// The earliest [`Index::merging_since`] of its checkpoints.
-    merging_since: Option<Epoch>,
+    /// The nonces of the state objects that its members may yet put into a checkpoint: the first of each range, by its last.
+    pending: BTreeMap<u64, u64>,
 }
 
-/// Whether it only keeps sinks' backlogs, and has had no members since it was opened.
-fn is_vacant(replica: &ReplicaLedger) -> bool {
-    replica.members.workers.is_empty()
-        && replica.owed_to_sinks() != OwedToSinks::Nothing
-        && !replica.id.team.is_default()
+impl Live {
+    fn is_pending(&self, nonce: u64) -> bool {
+        self.pending.range(nonce..).next().is_some_and(|(_, first)| *first <= nonce)
+    }
 }
 
 fn window_of(born: Epoch) -> u64 {
@@ -100,8 +99,8 @@ impl Collector {
 
     /// Deletes what the last round found, and looks for more. It writes nothing, so it also works in a full store.
     pub async fn collect(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
-        self.delete_garbage().await?;
-        self.judged_at = Some(ledger.position());
+        self.delete_garbage(ledger).await?;
+        self.judged_at = Some((ledger.position(), ledger.generation));
         let live = self.survey(ledger).await?;
         let digests = retention_digests(ledger, self.settled.keys().copied());
         self.settled.retain(|window, settled| digests[window] == Some(settled.digest));
@@ -113,11 +112,11 @@ impl Collector {
 
     async fn find_garbage(&mut self, kind: Kind, ledger: &Ledger, live: &Live) -> Result<(), StoreError> {
         let orphaned_before = ledger.orphaned_before(self.orphan_epochs);
-        let writers = ledger.replicas().filter(|replica| !is_vacant(replica));
-        let saved = writers.map(|replica| replica.checkpoint.epoch).min().expect("the default team is one");
-        let can_still_be_named = |born: Epoch| match kind {
-            Kind::State => born > saved || live.merging_since.is_some_and(|since| born >= since),
-            _ => born >= orphaned_before,
+        let newest = ledger.sealed().epoch;
+        let can_still_be_named = |key: ObjectKey| match kind {
+            // An import writes its indexes as of the next epoch.
+            Kind::State => key.born > newest || live.is_pending(key.nonce),
+            _ => key.born >= orphaned_before,
         };
         let (mut halves, mut counts) = ([BTreeSet::new(), BTreeSet::new()], BTreeMap::<u64, u64>::new());
         let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);
@@ -126,7 +125,7 @@ impl Collector {
         let sort = |key: ObjectKey| {
             let window = window_of(key.born);
             *counts.entry(window).or_default() += 1;
-            if can_still_be_named(key.born) || live.objects.contains(&key) {
+            if can_still_be_named(key) || live.objects.contains(&key) {
                 unsettled.insert(window);
             } else if kind != Kind::Segment || !self.settled.contains_key(&window) {
                 let half = usize::from(Some(key) < cursor);
@@ -139,9 +138,6 @@ impl Collector {
         };
         self.log.store.scan_objects(kind, sort).await;
         let mut candidates: BTreeSet<_> = halves.into_iter().flatten().collect();
-        if kind == Kind::State && self.has_staffed_vacancy(ledger).await? {
-            return Ok(());
-        }
         if kind == Kind::Segment {
             self.cursor = cuts[1].or(cuts[0]);
             let first_key = |born| ObjectKey { kind, born, nonce: 0 };
@@ -165,23 +161,21 @@ impl Collector {
         Ok(())
     }
 
-    /// Whether a replica that is [vacant](is_vacant) in this ledger may have written since, or one that began from its checkpoint.
-    async fn has_staffed_vacancy(&self, ledger: &Ledger) -> Result<bool, StoreError> {
-        if !ledger.replicas().any(|replica| is_vacant(&replica)) {
-            return Ok(false);
-        }
-        let mut newest = ledger.clone();
-        self.log.follow(&mut newest).await?;
-        let is_unchanged = |old: ReplicaLedger| {
-            let now = newest.replicas.0.get(old.id);
-            now.is_some_and(|now| now.opened == old.state.opened && now.members.workers.is_empty())
-        };
-        Ok(!ledger.replicas().filter(is_vacant).all(is_unchanged) || newest.replicas().any(|it| !ledger.is_open(it.id)))
+    /// Leaves those state objects out of the next deletion for which `is_spared` holds.
+    pub fn spare_state(&mut self, is_spared: impl Fn(&ObjectKey) -> bool) {
+        self.garbage.retain(|key| key.kind != Kind::State || !is_spared(key));
     }
 
     /// Deletes what the last call of [`Collector::collect`] found and no lease claims, unless the store has been replaced.
-    pub async fn delete_garbage(&mut self) -> Result<(), StoreError> {
-        let Some(position) = self.judged_at else { return Ok(()) };
+    /// `ledger` is the one that it judged by, or a later one.
+    pub async fn delete_garbage(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
+        let Some((position, known)) = self.judged_at else { return Ok(()) };
+        if self.garbage.iter().any(|key| key.kind == Kind::State) {
+            // A generation is in the log before its members write anything, so this ledger knows the authors of all that was listed.
+            let mut newest = ledger.clone();
+            self.log.follow(&mut newest).await?;
+            self.spare_state(|key| author::may_be_later(key.nonce, known, newest.generation));
+        }
         // A backup whose lease is not there yet will load a ledger that is at least as new as the one that was judged by.
         let claims = self.leases.review(&self.log.store).await;
         let (mut garbage, spared_before) = (std::mem::take(&mut self.garbage), std::mem::take(&mut self.spared));
@@ -226,10 +220,8 @@ impl Collector {
     async fn survey(&self, ledger: &Ledger) -> Result<Live, StoreError> {
         let store = &self.log.store;
         let kept = ledger.keep.checkpoints().map(|(_, checkpoint)| checkpoint);
-        let checkpoints: Vec<_> = ledger.replicas().map(|replica| replica.checkpoint).chain(kept).collect();
-        let writers = ledger.replicas().filter(|replica| !is_vacant(replica));
-        let current: BTreeSet<Extent> =
-            writers.flat_map(|replica| &replica.checkpoint.parts).map(|(_, index)| *index).collect();
+        let running = ledger.replicas().flat_map(|replica| [replica.checkpoint, replica.newest_checkpoint()]);
+        let checkpoints: Vec<_> = running.chain(kept).collect();
         let steps = || ledger.steps.values().flat_map(|steps| steps.values());
         let restores = steps().flat_map(|step| step.restores.iter().flatten());
         let restored = restores.flat_map(|restore| &restore.sources.indexes).map(|(index, _)| *index);
@@ -238,12 +230,20 @@ impl Collector {
         let mut live: BTreeSet<ObjectKey> = parts.iter().map(|index| index.object).collect();
         let read = |extent| store.read_value::<Index>(extent).map_ok(move |index| (extent, index));
         let mut indexes = stream::iter(parts).map(read).buffered(READS_MAX);
-        let mut merging_since = None;
+        let mut promises = BTreeMap::new();
         while let Some((extent, index)) = indexes.try_next().await? {
-            // The merges of an older checkpoint have ended.
-            let merging = index.merging_since.filter(|_| current.contains(&extent));
-            merging_since = merging_since.into_iter().chain(merging).min();
+            promises.insert(extent, index.pending);
             live.extend(index.objects());
+        }
+        let mut pending = BTreeMap::new();
+        for replica in ledger.replicas() {
+            for rank in 0..replica.members.workers.len() {
+                let author = Author { generation: replica.members.generation, rank: Rank(rank as u16) };
+                let promise = replica.newest_checkpoint().parts.get(rank).and_then(|(_, index)| promises[index]);
+                let (least, last) = author.nonces().into_inner();
+                let first = promise.filter(|it| it.author == author).map_or(least, |it| it.first_nonce);
+                pending.entry(last).and_modify(|other| *other = first.min(*other)).or_insert(first);
+            }
         }
 
         let catalogs = ledger.recent.iter().map(|sealed| sealed.catalog).chain(checkpoints.iter().map(|it| it.catalog));
@@ -258,6 +258,6 @@ impl Collector {
             ledger.replicas().flat_map(|replica| replica.state.held.inputs()).map(|input| input.slice.extent.object),
         );
         live.extend(ledger.pages.iter().map(|page| page.extent.object));
-        Ok(Live { objects: live, merging_since })
+        Ok(Live { objects: live, pending })
     }
 }

@@ -53,8 +53,8 @@ pub struct ReplicaState {
     pub forked: Epoch,
     /// The newest that lies at the end of an epoch.
     pub checkpoint: Arc<Checkpoint>,
-    /// A newer one that lies within an epoch. It serves only to go on with that epoch, and its objects are too young to be
-    /// collected. Backups, new teams and stopped views all use the other.
+    /// A newer one that lies within an epoch. It serves only to go on with that epoch.
+    /// Backups, new teams and stopped views all use the other.
     pub partial: Option<Arc<Checkpoint>>,
     pub members: Arc<Members>,
     pub rebalances: VecDeque<Rebalance>,

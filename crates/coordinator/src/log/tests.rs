@@ -25,6 +25,7 @@ use crate::Config;
 use crate::leader::Leader;
 use crate::seal::Builder;
 
+mod authors;
 mod backlogs;
 mod leases;
 mod merges;
@@ -238,7 +239,7 @@ async fn old_leader_deletes_new_cluster() {
     old.segment(Epoch(0)).await;
     let mut collector = Collector::new(old.log.clone(), ORPHAN_EPOCHS);
     collector.collect(&old.ledger).await.unwrap();
-    assert!(matches!(collector.delete_garbage().await, Err(StoreError::Replaced(_))));
+    assert!(matches!(collector.delete_garbage(&old.ledger).await, Err(StoreError::Replaced(_))));
     assert!(matches!(old.append(Vec::new()).await, Err(StoreError::Replaced(_))));
     assert_eq!(new.segments().await, acknowledged);
 }
@@ -474,7 +475,7 @@ async fn another_clusters_identity_destroys_nothing() {
         assert!(matches!(intruder.log.load_to_continue().await, Err(StoreError::OtherIdentity(_))));
         let mut collector = Collector::new(intruder.log, ORPHAN_EPOCHS);
         collector.collect(&intruder.ledger).await.unwrap();
-        collector.delete_garbage().await.unwrap();
+        collector.delete_garbage(&intruder.ledger).await.unwrap();
         fs::write(&identity, own).unwrap();
         assert_eq!(owner.segments().await, acknowledged);
     }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_protocol::Extent;
 use freshet_protocol::runs::{RunError, RunReader};
+use freshet_protocol::{Extent, Kind};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
@@ -19,9 +19,11 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::{Dice, Host};
+use super::references::References;
+use super::{Dice, Host, Panic};
 use crate::trace;
 
 /// The longest that a request can linger before it takes effect. It outlasts the simulated horizons of collection.
@@ -31,12 +33,16 @@ pub const LATE_MAX: Duration = Duration::from_secs(16);
 pub struct Bucket {
     objects: Arc<InMemory>,
     health: Arc<Mutex<Health>>,
+    references: Arc<Mutex<References>>,
+    panics: mpsc::Sender<Panic>,
 }
 
 pub struct Health {
     dice: Dice,
     latency: Duration,
     pub ailments: Vec<Ailment>,
+    /// The most bytes of state that it takes. As in a directory, the log has room beyond that.
+    pub capacity: Option<usize>,
 }
 
 /// Affects a share of the requests of some hosts.
@@ -74,13 +80,31 @@ struct Fate {
 }
 
 impl Bucket {
-    pub fn new(dice: Dice, latency: Duration) -> Bucket {
-        Bucket { objects: Arc::default(), health: Arc::new(Mutex::new(Health { dice, latency, ailments: Vec::new() })) }
+    /// The run is ended through `panics` as soon as a checkpoint lacks an object.
+    pub fn new(dice: Dice, latency: Duration, panics: mpsc::Sender<Panic>) -> Bucket {
+        let health = Arc::new(Mutex::new(Health { dice, latency, ailments: Vec::new(), capacity: None }));
+        Bucket { objects: Arc::default(), health, references: Arc::default(), panics }
     }
 
     /// Another bucket, with the objects that this one has now.
     pub fn copy(&self, dice: Dice) -> Bucket {
-        Bucket { objects: Arc::new(self.objects.fork()), ..Bucket::new(dice, self.health().latency) }
+        let (objects, references) = (Arc::new(self.objects.fork()), Arc::new(self.references().clone().into()));
+        Bucket { objects, references, ..Bucket::new(dice, self.health().latency, self.panics.clone()) }
+    }
+
+    pub fn references(&self) -> MutexGuard<'_, References> {
+        self.references.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    fn note(&self, change: impl FnOnce(&mut References) -> Result<(), String>) {
+        if let Err(breach) = change(&mut self.references()) {
+            _ = self.panics.try_send(Box::new(breach));
+        }
+    }
+
+    fn has_room(&self, path: &Path, bytes: usize) -> bool {
+        let capacity = self.health().capacity.filter(|_| path.as_ref().starts_with(Kind::State.folder()));
+        capacity.is_none_or(|capacity| self.references().state_bytes() + bytes <= capacity)
     }
 
     pub fn health(&self) -> MutexGuard<'_, Health> {
@@ -184,9 +208,15 @@ fn unused<T>() -> Result<T> {
 impl ObjectStore for Client {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         payload.iter().for_each(|bytes| trace::note_contents(|| bytes));
-        let path = path.clone();
+        let (path, bucket) = (path.clone(), self.bucket.clone());
         self.request(self.fate(true), |objects| async move {
-            let outcome = objects.put_opts(&path, payload, options).await;
+            if !bucket.has_room(&path, payload.content_length()) {
+                return Err(Error::Generic { store: "simulated", source: "No space left on device".into() });
+            }
+            let outcome = objects.put_opts(&path, payload.clone(), options).await;
+            if outcome.is_ok() {
+                bucket.note(|references| references.put(path.as_ref(), payload.into()));
+            }
             tracing::trace!(%path, done = outcome.is_ok(), "put");
             outcome
         })
@@ -211,9 +241,10 @@ impl ObjectStore for Client {
         let delete = move |path: Result<Path>| {
             let client = client.clone();
             async move {
-                let path = path?;
+                let (path, bucket) = (path?, client.bucket.clone());
                 let effect = |objects: Arc<InMemory>| async move {
                     tracing::trace!(%path, "delete");
+                    bucket.note(|references| references.delete(path.as_ref()));
                     objects.delete(&path).await.map(|()| path)
                 };
                 client.request(client.fate(false), effect).await

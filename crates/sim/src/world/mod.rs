@@ -4,6 +4,7 @@ mod bucket;
 mod compute;
 mod dice;
 mod process;
+mod references;
 mod seats;
 mod wires;
 
@@ -85,7 +86,7 @@ impl World {
     pub fn new(scenario: Scenario, mut dice: Dice, panics: mpsc::Sender<Panic>) -> World {
         let world = World {
             wires: Wires::new(dice.fork(), scenario.network_latency),
-            bucket: Bucket::new(dice.fork(), scenario.store_latency),
+            bucket: Bucket::new(dice.fork(), scenario.store_latency, panics.clone()),
             recorder: Recorder::default(),
             machines: RefCell::default(),
             dice: dice.into(),

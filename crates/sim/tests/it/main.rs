@@ -171,6 +171,16 @@ fn a_gateway_that_waits_for_a_log_entry_names_the_store() {
 }
 
 #[test]
+fn garbage_is_collected_beside_a_replica_that_stands_still() {
+    assert_all_pass((0..6).chain(twin_seeds(2)), freshet_sim::run_beside_a_stuck_replica);
+}
+
+#[test]
+fn a_full_store_gets_back_the_room_of_checkpoints_that_never_ended() {
+    assert_all_pass((0..10).chain(twin_seeds(2)), freshet_sim::run_in_a_full_store);
+}
+
+#[test]
 fn slow_store_delays_leader() {
     assert_all_pass([7404227, 7405189], |seed| is_timely(Drill::of(seed), seed));
 }

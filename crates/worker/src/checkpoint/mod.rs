@@ -9,6 +9,7 @@
 //! since they live much longer than links.
 
 mod arrangement;
+mod keys;
 pub mod link;
 mod merge;
 mod rewrite;
@@ -24,16 +25,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use freshet_protocol::author::Pending;
 use freshet_protocol::control::Saved;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::step::Step;
-use freshet_protocol::{Epoch, Extent, Kind, Vnode};
+use freshet_protocol::{Extent, Vnode};
 use freshet_store::{Block, Room};
 
 use crate::node::breathe;
 pub use arrangement::Arrangement;
+pub use keys::{Draft, Keys};
 use link::{Packer, Section};
 pub use rewrite::RecentSaves;
 pub use runs::Destination;
@@ -79,8 +82,8 @@ pub struct Save {
     pub chain_epochs_max: u64,
     /// The merges of sorted runs that have ended, and are in no checkpoint yet.
     pub merged: Vec<RunChange>,
-    /// As [`Index::merging_since`].
-    pub merging_since: Option<Epoch>,
+    /// As [`Index::pending`].
+    pub pending: Option<Pending>,
     /// This worker's share of the store's room, if that has a limit.
     pub room: Option<Room>,
     pub arrangement: Arrangement,
@@ -240,7 +243,7 @@ impl Captured {
             changed_bytes,
             chain_links_max,
             merged,
-            merging_since,
+            pending,
             sweep,
             ..
         } = self.save;
@@ -278,10 +281,10 @@ impl Captured {
             true => (link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
             false => BUCKET_OBJECT_BYTES,
         };
-        let (mut object, mut objects) = (store.object(Kind::State, upto), Vec::new());
+        let (mut object, mut objects) = (destination.draft.object(upto), Vec::new());
         for (link, vnodes) in links {
             if object.size() >= object_bytes {
-                objects.push(std::mem::replace(&mut object, store.object(Kind::State, upto)));
+                objects.push(std::mem::replace(&mut object, destination.draft.object(upto)));
             }
             let link = object.push(link);
             for vnode in vnodes {
@@ -290,7 +293,7 @@ impl Captured {
             breathe(link.len as usize).await;
         }
         let mut index = Index::new(&chains);
-        index.merging_since = merging_since;
+        index.pending = pending;
         let index = object.push(Block::of(&index));
         tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, link_bytes, copied_bytes, index_bytes = index.len, "saving");
         let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object);
@@ -331,6 +334,8 @@ async fn pack(
 mod tests {
     use std::sync::Arc;
 
+    use freshet_protocol::author::Author;
+    use freshet_protocol::{Epoch, Generation, Kind, Rank};
     use freshet_store::Store;
     use object_store::memory::InMemory;
 
@@ -348,7 +353,8 @@ mod tests {
     }
 
     pub(super) fn destination(store: &Store, arrangement: Arrangement) -> Destination {
-        Destination::new(store.clone(), &crate::Config::new("".into(), "".into(), 1, 0), arrangement)
+        let draft = Keys::new(Author { generation: Generation(1), rank: Rank(0) }, store).draft();
+        Destination::new(store.clone(), &crate::Config::new("".into(), "".into(), 1, 0), arrangement, draft)
     }
 
     #[tokio::test]

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use freshet_protocol::runs::{RunChange, RunError, RunJob, RunWriter};
-use freshet_protocol::{Epoch, Extent, Kind, Vnode};
+use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Object, Store};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Arrangement;
+use super::{Arrangement, Draft};
 use crate::Config;
 use crate::cache::{DiskCache, IS_BACKGROUND};
 
@@ -26,16 +26,18 @@ const UPLOADS_MAX: usize = 2;
 pub struct Destination {
     pub store: Store,
     pub arrangement: Arrangement,
+    pub draft: Draft,
     cache: Option<Arc<DiskCache>>,
     object_bytes: u64,
 }
 
 impl Destination {
-    pub fn new(store: Store, config: &Config, arrangement: Arrangement) -> Destination {
+    pub fn new(store: Store, config: &Config, arrangement: Arrangement, draft: Draft) -> Destination {
         let share = config.memory_budget / u64::from(config.threads.max(1)) / OBJECT_SHARE;
         Destination {
             store,
             arrangement,
+            draft,
             cache: config.cache.clone(),
             object_bytes: share.clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
         }
@@ -84,8 +86,8 @@ impl ObjectWriter {
 
 impl RunWriter for ObjectWriter {
     fn append(&mut self, bytes: &[u8]) -> Result<Extent, RunError> {
-        let Destination { store, cache, object_bytes, .. } = &self.destination;
-        let object = self.open.get_or_insert_with(|| store.object(Kind::State, self.born));
+        let Destination { draft, cache, object_bytes, .. } = &self.destination;
+        let object = self.open.get_or_insert_with(|| draft.object(self.born));
         let extent = object.push_plain(bytes);
         if let Some(cache) = cache {
             cache.write(extent.object, extent.offset, bytes);

@@ -1,5 +1,7 @@
 //! A team that keeps its checkpoint for sinks.
 
+use freshet_protocol::Rank;
+use freshet_protocol::author::Author;
 use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::control::Identity as Worker;
 
@@ -41,12 +43,13 @@ async fn a_dead_pool_holds_up_no_collection_unless_it_has_come_back() {
             writer.append(vec![Record::Replica(side, ReplicaRecord::Members(members.into()))]).await.unwrap();
         }
         let store = &writer.log.store;
-        let mut state = store.object(Kind::State, Epoch(3));
+        let nonce = Author { generation: Generation(1), rank: Rank(0) }.first_nonce(store.nonce());
+        let mut state = freshet_store::Object::new(ObjectKey { kind: Kind::State, born: Epoch(3), nonce });
         state.push(Block::pack(b"a part of a checkpoint"));
         store.put(state).await;
         let mut collector = Collector::new(writer.log.clone(), ORPHAN_EPOCHS);
         collector.collect(&judged).await.unwrap();
-        collector.delete_garbage().await.unwrap();
+        collector.delete_garbage(&judged).await.unwrap();
         assert_eq!(store.list_objects(Kind::State).await.len(), usize::from(has_come_back));
     }
 }

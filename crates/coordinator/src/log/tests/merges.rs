@@ -68,7 +68,7 @@ async fn pages_outgrow_ledger_never_and_small_segments_go() {
     }
     let mut collector = Collector::new(writer.log.clone(), ORPHAN_EPOCHS);
     collector.collect(&writer.ledger).await.unwrap();
-    collector.delete_garbage().await.unwrap();
+    collector.delete_garbage(&writer.ledger).await.unwrap();
     let (epochs, segments) = (writer.ledger.sealed().epoch.0, writer.segments().await.len());
     assert!(segments < 150, "{segments} segments for {epochs} epochs");
     let steps = writer.backfill().await;

@@ -1,0 +1,67 @@
+//! Garbage must leave the store beside a replica that stands still, and in a store that is too full for a checkpoint.
+
+use std::time::Duration;
+
+use freshet_protocol::TeamId;
+use freshet_protocol::gateway::PoolSettings;
+use tokio::time::sleep;
+
+use crate::scenario::Scenario;
+use crate::simulate;
+use crate::world::{Dice, Role, World};
+
+const WARM_UP: Duration = Duration::from_secs(6);
+const STAY: Duration = Duration::from_secs(30);
+/// A hasty collector needs a fraction of this.
+const GARBAGE_AGE_MAX: Duration = Duration::from_secs(8);
+
+fn busy_scenario(seed: u64, dice: &mut Dice) -> Scenario {
+    Scenario {
+        producers: 2,
+        producer_pause: Duration::from_millis(300),
+        admin_pause: Duration::from_secs(3),
+        spilling: seed % 2 == 1,
+        hasty_collector: true,
+        ..Scenario::drill(dice, Some(4), WARM_UP + STAY + GARBAGE_AGE_MAX)
+    }
+}
+
+/// The workers of a second pool are paused, so that it keeps its members and its checkpoint.
+pub fn run_beside_a_stuck_replica(seed: u64) -> Result<(), String> {
+    let mut dice = Dice::new(seed);
+    let mut scenario = busy_scenario(seed, &mut dice);
+    scenario.pools.push((TeamId::first("east"), PoolSettings { backpressure: false, ..PoolSettings::default() }));
+    let stall = async |world: &World, _| {
+        sleep(WARM_UP).await;
+        let stuck = world.hosts(Some(Role::Worker)).into_iter().skip(1).step_by(2);
+        let _pauses = Vec::from_iter(stuck.map(|worker| world.pause(worker)));
+        sleep(STAY).await;
+        let garbage = world.bucket.references().garbage(GARBAGE_AGE_MAX);
+        // Each of the two may have written a part and a merge, for both of a team's twins.
+        assert!(garbage.len() <= 8, "{} objects are not collected", garbage.len());
+    };
+    simulate(scenario, dice, stall, async |_, _| {}).map(drop)
+}
+
+/// The store has room for some parts of a checkpoint, and the catalog keeps changing, so checkpoints are begun and given up.
+/// Their parts must not pile up, and all must go once their workers have died.
+pub fn run_in_a_full_store(seed: u64) -> Result<(), String> {
+    let mut dice = Dice::new(seed);
+    let scenario = busy_scenario(seed, &mut dice);
+    let fill = async |world: &World, mut dice: Dice| {
+        sleep(WARM_UP).await;
+        let used = world.bucket.references().state_bytes();
+        world.bucket.health().capacity = Some(used + dice.within(0..=used));
+        sleep(STAY / 2).await;
+        world.bucket.health().capacity = Some(0);
+        for worker in world.hosts(Some(Role::Worker)) {
+            world.kill(worker);
+            world.start(worker);
+        }
+        sleep(STAY / 2).await;
+        let garbage = world.bucket.references().garbage(GARBAGE_AGE_MAX);
+        assert!(garbage.is_empty(), "a full store keeps {garbage:?}");
+        world.bucket.health().capacity = None;
+    };
+    simulate(scenario, dice, fill, async |_, _| {}).map(drop)
+}
