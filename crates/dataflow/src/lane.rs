@@ -162,12 +162,13 @@ impl Lane {
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
+            let lapsed = ledger::Ledger::open(&mut self.state, work.epoch).lapsed();
             let stopped = self.left_out(&self.catalog, work.epoch);
             let is_torn = std::mem::take(&mut self.is_torn);
             let mut spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
             spares.cells = std::mem::take(&mut self.circuit.cells);
             self.circuit =
-                Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, work.is_restoring(), spares)?;
+                Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, &lapsed, work.is_restoring(), spares)?;
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
             }

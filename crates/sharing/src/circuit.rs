@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::kernel::Lookup;
 use freshet_plan::{Expr, Graph, Node, NodeId, Partial, Selection, Stream, Task, Type};
+use freshet_protocol::ViewId;
 use indexmap::IndexSet;
 
 use crate::kernel::wiring::{self, Kernels};
@@ -112,6 +113,18 @@ pub fn upstream(roots: impl IntoIterator<Item = NodeId>, circuit: &Circuit) -> B
             let Part { task, inputs, .. } = &circuit[&id];
             let dependencies = inputs.iter().enumerate().filter(|(input, _)| task.depends_on(*input));
             unvisited.extend(dependencies.flat_map(|(_, edge)| edge.sources()));
+        }
+    }
+    found
+}
+
+/// For each of these nodes with state, the views whose rows depend on it. A kernel's reader needs only the dimensions that it
+/// looks up itself.
+pub fn views_needing(graph: &Graph, nodes: &BTreeSet<NodeId>) -> Vec<(NodeId, ViewId)> {
+    let (circuit, mut found) = (split(graph), Vec::new());
+    for (id, part) in &circuit {
+        if let Task::Sink(view) = part.task {
+            found.extend(upstream([*id], &circuit).intersection(nodes).map(|node| (*node, view)));
         }
     }
     found

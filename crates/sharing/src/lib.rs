@@ -32,6 +32,7 @@ mod update;
 
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
+pub use circuit::views_needing;
 pub use explain::{Describe, explain, explain_with};
 pub use pools::{Unplannable, update_teams};
 pub use resume::{Resumable, lacks_kept, source_behind_reader};

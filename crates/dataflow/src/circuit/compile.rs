@@ -53,16 +53,18 @@ struct Compiler<'a> {
 }
 
 impl Circuit {
-    /// `narrowed` are the joins that earlier epochs have narrowed.
+    /// `narrowed` are the joins that earlier epochs have narrowed, and `lapsed` the nodes that they have left out.
     pub fn compile(
         catalog: &Arc<TeamCatalog>,
         built: CatalogVersion,
         stopped: &BTreeSet<ViewId>,
         narrowed: &Narrowings,
+        lapsed: &BTreeSet<NodeId>,
         is_restoring: bool,
         mut spares: Spares,
     ) -> Result<Circuit, Halt> {
-        let (graph, nodes) = select::nodes(catalog, built, stopped);
+        let idle = select::idle_dimensions(catalog, built, stopped, lapsed);
+        let (graph, nodes) = select::nodes_without(catalog, built, stopped, &idle);
         let build = catalog.build.as_ref().filter(|build| build.version > built);
         let seeds = build.iter().flat_map(|build| &build.seeds);
         let mut restored: BTreeSet<NodeId> = seeds.flat_map(|seed| seed.nodes.values()).copied().collect();

@@ -336,7 +336,11 @@ impl Circuit {
         let is_stateful = |vertex: usize| matches!(*self.vertices[vertex].role.borrow(), Role::Stateful(_));
         let lapsed = Ledger::open(state, epoch).lapsed();
         if let Some(node) = lapsed.into_iter().find(|node| self.find(*node).is_some_and(is_stateful)) {
-            return Err(broken(self.wanting(node), STRANDED));
+            // The other readers of a kernel are spared, since it does without a dimension once only stopped views need that.
+            let needing = select::stranded(&self.catalog, self.built, &self.stopped, &[node].into());
+            let (stranded, others): (Vec<_>, _) =
+                self.wanting(node).into_iter().partition(|view| needing.contains(&(node, *view)));
+            return Err(broken(if stranded.is_empty() { others } else { stranded }, STRANDED));
         }
         for vertex in &mut self.vertices {
             if let Role::Stateful(operator) = vertex.role.get_mut() {

@@ -6,6 +6,7 @@ use foldhash::HashSet;
 use freshet_plan::{Graph, NodeId, Op, Task, TeamCatalog};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, ViewId};
+use freshet_sharing::views_needing;
 
 use crate::gate;
 
@@ -15,15 +16,55 @@ pub fn nodes<'a>(
     built: CatalogVersion,
     stopped: &BTreeSet<ViewId>,
 ) -> (&'a Graph, Vec<NodeId>) {
-    let after_build = needed(&catalog.graph, stopped, &[]);
+    nodes_without(catalog, built, stopped, &BTreeSet::new())
+}
+
+/// As [`nodes`], where kernels do without the `idle` dimensions.
+pub fn nodes_without<'a>(
+    catalog: &'a TeamCatalog,
+    built: CatalogVersion,
+    stopped: &BTreeSet<ViewId>,
+    idle: &BTreeSet<NodeId>,
+) -> (&'a Graph, Vec<NodeId>) {
+    let needed = |graph, later: &[NodeId]| needed_without(graph, stopped, later, idle);
+    let after_build = needed(&catalog.graph, &[]);
     let keeps_plans =
         |build| [ViewId::of_replan(build), ViewId::of_given_up(build)].iter().any(|id| stopped.contains(id));
     match catalog.build.as_ref().filter(|build| build.version > built) {
         // The views go on with their old plans. A later catalog has given up the new ones, or a gateway will cancel them.
-        Some(build) if keeps_plans(build.version) => (&build.graph, needed(&build.graph, stopped, &[])),
-        Some(build) => (&build.graph, needed(&build.graph, stopped, &after_build)),
+        Some(build) if keeps_plans(build.version) => (&build.graph, needed(&build.graph, &[])),
+        Some(build) => (&build.graph, needed(&build.graph, &after_build)),
         None => (&catalog.graph, after_build),
     }
+}
+
+/// Each view that runs and needs one of the `lapsed` nodes, now or after the build, with that node.
+pub fn stranded(
+    catalog: &TeamCatalog,
+    built: CatalogVersion,
+    stopped: &BTreeSet<ViewId>,
+    lapsed: &BTreeSet<NodeId>,
+) -> Vec<(NodeId, ViewId)> {
+    let build = catalog.build.iter().filter(|build| build.version > built).map(|build| &build.graph);
+    let graphs = build.chain([&catalog.graph]).filter(|_| !lapsed.is_empty());
+    graphs.flat_map(|graph| views_needing(graph, lapsed)).filter(|(_, view)| !stopped.contains(view)).collect()
+}
+
+/// The `lapsed` dimensions that only stopped views look up. A catalog that did not know of a stop yet may have moved such a
+/// view to a kernel that runs.
+pub fn idle_dimensions(
+    catalog: &TeamCatalog,
+    built: CatalogVersion,
+    stopped: &BTreeSet<ViewId>,
+    lapsed: &BTreeSet<NodeId>,
+) -> BTreeSet<NodeId> {
+    let is_dimension = |id: &NodeId| {
+        let mut graphs = catalog.build.iter().map(|build| &build.graph).chain([&catalog.graph]);
+        graphs.find_map(|graph| graph.nodes.get(id)).is_some_and(|node| matches!(node.task, Task::Dimension(_)))
+    };
+    let dimensions = lapsed.iter().copied().filter(is_dimension).collect();
+    let needed = stranded(catalog, built, stopped, &dimensions);
+    &dimensions - &needed.into_iter().map(|(node, _)| node).collect()
 }
 
 /// As [`freshet_protocol::engine::Engine::trim`]. What stays is what some node that runs would take.
@@ -45,7 +86,7 @@ pub fn trim(work: &mut Work, catalog: &TeamCatalog, stopped: &BTreeSet<ViewId>) 
 /// The views that depend on a node, and are not stopped.
 pub fn dependents(graph: &Graph, node: NodeId, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
     let (mut reached, mut views) = (BTreeSet::new(), Vec::new());
-    for id in needed(graph, stopped, &[]) {
+    for id in needed(graph, stopped) {
         if id == node || graph.nodes[&id].dependencies().any(|input| reached.contains(&input.node)) {
             reached.insert(id);
             if let Task::Sink(view) = graph.nodes[&id].task {
@@ -59,7 +100,7 @@ pub fn dependents(graph: &Graph, node: NodeId, stopped: &BTreeSet<ViewId>) -> Ve
 /// As [`dependents`], for all nodes in one pass.
 pub fn all_dependents(graph: &Graph, stopped: &BTreeSet<ViewId>) -> BTreeMap<NodeId, BTreeSet<ViewId>> {
     let mut dependents = BTreeMap::<NodeId, BTreeSet<ViewId>>::new();
-    for id in needed(graph, stopped, &[]).into_iter().rev() {
+    for id in needed(graph, stopped).into_iter().rev() {
         let own = dependents.entry(id).or_default();
         if let Task::Sink(view) = graph.nodes[&id].task {
             own.insert(view);
@@ -70,8 +111,13 @@ pub fn all_dependents(graph: &Graph, stopped: &BTreeSet<ViewId>) -> BTreeMap<Nod
     dependents
 }
 
-/// What the sinks of views that are not stopped depend on, and what those nodes do that are wanted `later`.
-fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<NodeId> {
+/// What the sinks of views that are not stopped depend on.
+fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>) -> Vec<NodeId> {
+    needed_without(graph, stopped, &[], &BTreeSet::new())
+}
+
+/// As [`needed`], but for the `idle` nodes, and with what those nodes depend on that are wanted `later`.
+fn needed_without(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId], idle: &BTreeSet<NodeId>) -> Vec<NodeId> {
     let sinks = graph.nodes.iter().filter_map(|(id, node)| match node.task {
         Task::Sink(view) => Some((view, *id)),
         _ => None,
@@ -81,7 +127,8 @@ fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<No
     let roots = running.chain(later.iter().filter(|id| graph.nodes.contains_key(id)));
 
     let roots: Vec<NodeId> = roots.copied().collect();
-    let dependencies = in_order(graph, &sinks, &roots, |task, input, _| task.depends_on(input));
+    let dependencies =
+        in_order(graph, &sinks, &roots, |task, input, from| task.depends_on(input) && !idle.contains(&from));
     // A shared dimension must also come after each of its stars that runs.
     let running: HashSet<NodeId> = dependencies.into_iter().collect();
     in_order(graph, &sinks, &roots, |_, _, from| running.contains(&from))

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_plan::Task;
+use freshet_protocol::results::Failure;
 use freshet_protocol::work::Operation::Insert;
 
 use crate::harness::Cluster;
@@ -92,4 +93,35 @@ fn a_view_may_look_up_what_is_computed_from_the_older_store() {
     assert_eq!([cluster.read("shares"), cluster.read("large")], ["7,3; 8,3", "8"]);
     cluster.write("shops", Insert, "1,rome");
     assert_eq!(cluster.read("large"), "");
+}
+
+/// The catalog that moves the new view to the older store is made before a worker halts in an earlier epoch.
+#[test]
+fn fork_of_new_view_stops_older_views_no_more() {
+    let by_kind = "SELECT kind, sum(n) FROM sales JOIN items USING (item) GROUP BY 1";
+    let by_both = "SELECT kind, city, sum(n) FROM sales JOIN items USING (item) JOIN shops USING (shop) GROUP BY 1, 2";
+    let by_path =
+        "SELECT city, sum(n) FROM sales JOIN items USING (item) JOIN shops s ON s.shop = length(kind) GROUP BY 1";
+    for (seed, query) in (0..).zip([by_kind, by_both, by_path]) {
+        let mut cluster = aged(seed);
+        create_later(&mut cluster, "untested", query, "1,1,1");
+        cluster.0.checkpoint();
+        cluster.write("sales", Insert, "1,1,1");
+        cluster.0.seal();
+        assert_eq!((cluster.count(|task| matches!(task, Task::Facts(_))), stores(&mut cluster)), (2, 1));
+        cluster.0.seal();
+        // A stop that is repeated holds in the older catalog's epochs too.
+        let failure = Failure::out_of_memory(cluster.view("untested"));
+        cluster.0.stop(failure.clone());
+        cluster.0.stop(failure);
+        cluster.write("sales", Insert, "1,1,1");
+        cluster.write("items", Insert, "1,a");
+        cluster.write("shops", Insert, "1,rome");
+        assert_eq!([cluster.read("v0"), cluster.read("v7")], ["rome,11", "rome,4"]);
+        cluster.0.shake();
+        create_later(&mut cluster, "later", by_kind, "1,1,1");
+        assert_eq!(stores(&mut cluster), 1);
+        cluster.write("items", Insert, "1,jam");
+        assert_eq!([cluster.read("v0"), cluster.read("later")], ["rome,12", "jam,1"]);
+    }
 }
