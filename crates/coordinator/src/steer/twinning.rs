@@ -32,6 +32,8 @@ const USUAL_SMOOTHING: Duration = Duration::from_secs(10);
 /// Twins outlast a lack of workers by this long, since lost workers often come back.
 const SHRUNK_PATIENCE: Duration = Duration::from_secs(60);
 
+const TOO_FEW_WORKERS: &str = "the pool has too few workers";
+
 /// What is known of a pool just now.
 #[derive(Clone, Copy, Default)]
 pub struct Outlook {
@@ -131,7 +133,9 @@ impl Twinning {
         let obstacle = self.find_obstacle(now, pool);
         if let Some(made) = self.made {
             self.obstacle = Some(obstacle?);
-            self.short_lives = if now - made < SHORT_LIFE && !pool.is_unused { self.short_lives + 1 } else { 0 };
+            // Workers come and go while a pool is being set up. Any other obstacle may be the twins' own doing.
+            let is_excused = pool.is_unused && obstacle == Some(TOO_FEW_WORKERS);
+            self.short_lives = if now - made < SHORT_LIFE && !is_excused { self.short_lives + 1 } else { 0 };
             let was_misjudged = self.short_lives > 0 && self.busy_when_made > LIGHT;
             self.busy_for_twins = if was_misjudged { self.busy_when_made * RETRY_SHARE } else { BUSY_FOR_TWINS };
             (self.made, self.roomy_since, self.strain) = (None, None, Duration::ZERO);
@@ -140,7 +144,7 @@ impl Twinning {
         self.roomy_since = obstacle.is_none().then(|| self.roomy_since.unwrap_or(now));
         self.obstacle = obstacle.or(Some("the pool has not been calm for long enough"));
         let has_waited = now - self.roomy_since? >= PATIENCE * (1 << self.short_lives.min(DOUBLINGS_MAX));
-        (has_waited && pool.is_settled || pool.is_unused).then(|| {
+        (has_waited && pool.is_settled || pool.is_unused && self.short_lives == 0).then(|| {
             (self.made, self.obstacle) = (Some(now), None);
             (self.busy_when_made, self.usually_busy) = (pool.busiest, pool.busiest);
             Change::MakeTwins
@@ -185,7 +189,7 @@ impl Twinning {
         let lacks_memory = pool.memory > if has_twins { MEMORY_MAX } else { MEMORY_FOR_TWINS };
         let obstacles = [
             (self.from_workers.is_none(), "twins are turned off"),
-            (is_small || !pool.has_two_sides, "the pool has too few workers"),
+            (is_small || !pool.has_two_sides, TOO_FEW_WORKERS),
             (pool.has_stopped_table, "a table is stopped"),
             (pool.is_store_full, "the store refuses checkpoints"),
             (lacks_memory, "the workers lack the memory to hold the state twice"),
@@ -239,6 +243,15 @@ mod tests {
         for seconds in [8, 16, 32] {
             assert_eq!(next_change(twinning, at(1.0)), Some((Change::EndTwins, 1)));
             assert_eq!(next_change(twinning, at(0.0)), Some((Change::MakeTwins, seconds)));
+        }
+    }
+
+    #[test]
+    fn so_do_those_of_a_pool_without_views_that_lacks_the_memory_for_them() {
+        let (twinning, unused) = (&mut made_at(0.0), Outlook { is_unused: true, ..at(0.0) });
+        for seconds in [8, 16, 32] {
+            assert_eq!(next_change(twinning, Outlook { memory: 0.75, ..unused }), Some((Change::EndTwins, 0)));
+            assert_eq!(next_change(twinning, Outlook { memory: 0.29, ..unused }), Some((Change::MakeTwins, seconds)));
         }
     }
 
