@@ -10,6 +10,7 @@ use freshet_protocol::{Epoch, PublicEpoch, TeamId, Timestamp, ViewId};
 use freshet_rows::Batch;
 use freshet_sql::Statement;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 use crate::sql::Running;
 use crate::{Gateway, Planner, Result};
@@ -95,9 +96,15 @@ impl Gateway {
     }
 
     /// Moves the views that [sinks lack](Self::views_that_sinks_lack), and waits until their teams have built them.
-    pub(crate) async fn fetch_views_for_sinks(&self, running: &Running, views: Vec<(ViewId, TeamId)>) -> Result<()> {
+    /// The request has needed them `since` this time.
+    pub(crate) async fn fetch_views_for_sinks(
+        &self,
+        running: &Running,
+        views: Vec<(ViewId, TeamId)>,
+        since: Instant,
+    ) -> Result<()> {
         for (view, team) in &views {
-            self.until_fork_has_caught_up(*view, team.pool()).await?;
+            self.until_fork_has_caught_up(*view, team.pool(), since).await?;
         }
         let teams = Vec::from_iter(views.iter().map(|(_, team)| team.clone()));
         let change = move |catalog: &mut Catalog| Ok(freshet_sharing::move_views(catalog, &views));

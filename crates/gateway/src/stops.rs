@@ -72,7 +72,6 @@ impl Stopped {
         };
         let served = in_teams.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
         let unavailable = status.teams.iter().filter(|team| team.state == ClusterState::Unavailable);
-        let behind = status.teams.iter().filter(|team| team.state != ClusterState::Healthy && !team.is_in_transit);
         let mut stopped = Stopped {
             views: BTreeMap::new(),
             tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
@@ -80,7 +79,7 @@ impl Stopped {
             in_teams: status.teams.iter().map(|team| (team.name.clone(), catalog.stopped_in(team))).collect(),
             unavailable: unavailable.map(|team| team.name.clone()).collect(),
             kept: status.kept.clone(),
-            stuck: behind.flat_map(|team| &team.fork).flat_map(|fork| fork.views.iter().copied()).collect(),
+            stuck: stuck_views(status),
         };
         let in_any_team = stopped.in_teams.values().flatten();
         let unserved = in_any_team.filter(|(view, _)| stopped.teams_serving(catalog, **view).is_empty());
@@ -160,6 +159,12 @@ impl Stopped {
         }
         stops
     }
+}
+
+/// As [`Stops::stuck`].
+pub(crate) fn stuck_views(status: &Status) -> BTreeSet<ViewId> {
+    let behind = status.teams.iter().filter(|team| team.state != ClusterState::Healthy && !team.is_in_transit);
+    behind.flat_map(|team| &team.fork).flat_map(|fork| fork.views.iter().copied()).collect()
 }
 
 /// The stops of tables that are in force in any team, but for those that only keep a dropped table out of a replay.

@@ -91,6 +91,12 @@ pub enum GivenUp {
     Request(String),
     /// A move. The view is back in its old pools.
     Move(String),
+    /// As `Request`, for a fork that is too far behind.
+    StuckRequest(String),
+    /// As `Move`, for such a fork.
+    StuckMove(String),
+    /// As `Request`, since a fork or a stop has taken away state that its views were planned to share. It may be staged again.
+    StrandedRequest(String),
 }
 
 /// What has become of a request that is no longer under way.

@@ -10,9 +10,14 @@
 //!   meaning at a skipped epoch, and must never be shown at one.
 //! - It is merged like any other team, once it is cheap or all its views are stopped.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Generation, TeamId, ViewId};
+
+/// No statement waits for a fork that is further behind than this.
+pub const WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// What a fork is made for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +49,8 @@ impl ForkCause {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skippers {
     pub forks: Vec<TeamId>,
-    /// A fork that is named after a later generation does as its parent did, since gateways go on from that one's changes.
+    /// A fork that is named after a later generation has yet to be adopted at this epoch. It does as its parent did, since
+    /// gateways go on from that one's changes.
     pub adopted: Generation,
 }
 
@@ -60,5 +66,23 @@ impl Skippers {
         }
         let (parent, _) = team.forked_from().filter(|(_, generation)| *generation > self.adopted)?;
         self.decider(&parent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CatalogVersion;
+    use crate::gateway::Sealed;
+
+    #[test]
+    fn an_adopted_fork_does_not_wait_for_its_parents_backfill() {
+        let parent = TeamId::default().fork(Generation(2));
+        let mut sealed = Sealed { building: [(parent.clone(), CatalogVersion(5))].into(), ..Sealed::default() };
+        sealed.catalog.version = CatalogVersion(7);
+        for (adopted, ready) in [(3, 4), (4, 7)] {
+            sealed.skipped_by.adopted = Generation(adopted);
+            assert_eq!(sealed.ready_in(&parent.fork(Generation(4))), CatalogVersion(ready));
+        }
     }
 }

@@ -455,7 +455,8 @@ impl Sealed {
     /// A fork goes on with its parent's build, and the epochs from before its adoption list that only under the parent.
     pub fn ready_in(&self, team: &TeamId) -> CatalogVersion {
         let own = self.before_own_build(team);
-        team.forked_from().map_or(own, |(parent, _)| own.min(self.ready_in(&parent)))
+        let unadopted = team.forked_from().filter(|(_, generation)| *generation > self.skipped_by.adopted);
+        unadopted.map_or(own, |(parent, _)| own.min(self.ready_in(&parent)))
     }
 
     /// The version before the build that is listed under this very team, or else the epoch's.

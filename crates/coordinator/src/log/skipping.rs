@@ -26,8 +26,12 @@ impl Ledger {
         is_snapshot: bool,
         computed: impl Fn(&ReplicaLedger) -> Epoch,
     ) -> Skippers {
+        // A new catalog adopts all forks.
+        let unadopted =
+            self.unadopted_forks().filter_map(|fork| fork.id.team.forked_from()).filter(|_| next.teams.is_none());
+        let adopted = unadopted.map(|(_, generation)| Generation(generation.0 - 1)).min().unwrap_or(self.generation);
         if next.teams.is_some() || next.work.epoch.0.is_multiple_of(RUN_EPOCHS_MAX) {
-            return Skippers::default();
+            return Skippers { forks: Vec::new(), adopted };
         }
         let may_skip = |fork: &ReplicaLedger| self.rules_of(&fork.id.team).is_some_and(|rules| rules.may_skip);
         let forks = self.replicas().filter(may_skip).map(|fork| (fork, fork.unskipped_upto(self.sealed().epoch)));
@@ -45,8 +49,6 @@ impl Ledger {
         // A screen needs an epoch that none of its forks has skipped, so none skips what a slower one does not.
         let slowest = due.iter().map(|(_, last)| *last).min();
         let skipping = busy.into_iter().filter(|(_, last)| slowest.is_none_or(|slowest| *last <= slowest));
-        let unadopted = self.unadopted_forks().filter_map(|fork| fork.id.team.forked_from());
-        let adopted = unadopted.map(|(_, generation)| Generation(generation.0 - 1)).min().unwrap_or(self.generation);
         Skippers { forks: skipping.map(|(fork, _)| fork.id.team.clone()).collect(), adopted }
     }
 }

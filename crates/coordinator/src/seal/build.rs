@@ -301,7 +301,9 @@ impl Builder {
             return self.restoring_step(now, ledger, build);
         }
         let (first_vnode, mut inputs, mut scanned_rows, mut last) = (build.next_vnode, Vec::new(), 0, false);
-        let is_stopped = ledger.replicas().any(|team| team.members.has_stopped(ViewId::of_replan(build.version)));
+        // Any other build is stopped only by a team that no longer runs it, such as a fork that has inherited its first steps.
+        let is_stopped = build.ends_with_others
+            && ledger.replicas().any(|team| team.members.has_stopped(ViewId::of_replan(build.version)));
         if self.feeding.is_none() && !self.short_of_memory && !is_stopped {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
@@ -411,10 +413,10 @@ mod tests {
 
     #[test]
     fn a_build_ends_only_once_its_rows_are_computed_and_a_stopped_replan_never() {
-        for is_stopped in [false, true] {
+        for (is_stopped, is_replan) in [(false, false), (false, true), (true, false), (true, true)] {
             let (now, mut ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
             let started = builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default());
-            let mut build = Build { scan_rows: 100, ..started };
+            let mut build = Build { scan_rows: 100, ends_with_others: is_replan, ..started };
             let first = builder.step(now, &ledger, &mut build);
             assert_eq!((first.scanned_rows, first.last), (100, false));
             assert!(!builder.step(now, &ledger, &mut build).last);
@@ -423,7 +425,8 @@ mod tests {
                 Arc::make_mut(&mut ledger.default_mut().members).stopped.push(stop);
             }
             builder.observe(now, ledger.sealed().epoch.next());
-            assert_eq!(builder.step(now, &ledger, &mut build).last, !is_stopped);
+            builder.note_checkpoint(ledger.sealed().epoch.next());
+            assert_eq!(builder.step(now, &ledger, &mut build).last, !(is_stopped && is_replan));
         }
     }
 

@@ -3,6 +3,7 @@
 mod costly;
 mod forks;
 mod kept;
+mod statements;
 mod steps;
 
 use std::fmt::Write;

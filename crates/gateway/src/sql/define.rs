@@ -12,7 +12,7 @@ use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use freshet_sharing::Resumable;
 use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
-use freshet_uplink::Uplink;
+use freshet_uplink::{Cluster, Uplink};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
@@ -21,10 +21,14 @@ use super::commit::Commit;
 use super::history::{LACKS_RETENTIONS, Retentions, coverage, whole_tables};
 use super::replan::Hindrance;
 use super::schema::Scope;
+use super::swap::Ending;
+use crate::stops::stuck_views;
 use crate::{Error, Gateway, Kind, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
 const CONFLICTS_MAX: u32 = 200;
+/// A request is planned again if a fork or a stop takes away state that it was to share. That takes a new one each time.
+const PLANS_MAX: u32 = 8;
 /// A lost race is run again after up to this long, so that the same gateway does not always lose.
 const BACKOFF_MAX_MS: u64 = 50;
 /// The hint for a change whose outcome is unknown.
@@ -83,15 +87,6 @@ impl Planned {
     }
 }
 
-/// Runs a task, unless the failure comes first.
-async fn unless<T>(failure: impl Future<Output = Error>, task: impl Future<Output = T>) -> Result<T> {
-    tokio::select! {
-        biased;
-        outcome = task => Ok(outcome),
-        error = failure => Err(error),
-    }
-}
-
 impl Gateway {
     /// Applies all of the statements or none, together with the writes of their transaction unless they change nothing.
     /// Returns the first epoch at which what they made can be used.
@@ -113,9 +108,6 @@ impl Gateway {
         let planned = Arc::new(Mutex::new(Planned::default()));
         let retentions = Arc::new(Retentions::default());
         let (noted, answers, gateway) = (planned.clone(), retentions.clone(), self.clone());
-        let is_awaited =
-            |id, view: &View| view.created > before.catalog.version || planned.lock().unwrap().found.contains(&id);
-        let mut stuck = Box::pin(self.until_backfill_is_stuck(statements.clone(), is_awaited));
         let change = move |catalog: &mut Catalog| {
             let began = Instant::now();
             catalog.adopt_sinks(gateway.uplink.store().cluster_id().0);
@@ -155,24 +147,31 @@ impl Gateway {
             *noted.lock().unwrap() = Planned::of(defined, found, catalog);
             Ok(has_changed)
         };
-        let mut epoch = loop {
+        let (mut plans, mut fetching_since) = (1, None);
+        let (epoch, Planned { defined, found, moves, .. }) = loop {
             let planner = Planner::Statement { running, builds };
-            match unless(&mut stuck, self.change_with_writes(planner, change.clone(), commit.as_deref_mut())).await? {
-                Err(error) if error.code == LACKS_RETENTIONS => retentions.ask(&self.uplink).await?,
-                Err(error) if error.code == SINKS_LACK_VIEWS => {
-                    let views = std::mem::take(&mut planned.lock().unwrap().for_sinks);
-                    self.fetch_views_for_sinks(running, views).await?;
+            let outcome = self.change_with_writes(planner, change.clone(), commit.as_deref_mut()).await;
+            let planned = std::mem::take(&mut *planned.lock().unwrap());
+            let request = match (outcome, planned.staged) {
+                (Err(error), _) if error.code == LACKS_RETENTIONS => {
+                    retentions.ask(&self.uplink).await?;
+                    continue;
                 }
-                epoch => break epoch?,
+                (Err(error), _) if error.code == SINKS_LACK_VIEWS => {
+                    let since = *fetching_since.get_or_insert_with(Instant::now);
+                    self.fetch_views_for_sinks(running, planned.for_sinks, since).await?;
+                    continue;
+                }
+                (Ok(_), Some(request)) => request,
+                (epoch, _) => break (epoch?, planned),
+            };
+            let ending = self.finish_swap(running, request, commit.as_deref_mut()).await;
+            match ending.map_err(|error| Error::unavailable(error).hint(UNKNOWN))? {
+                Ending::Applied(epoch) => break (epoch, planned),
+                Ending::Stranded(_) if plans < PLANS_MAX => plans += 1,
+                Ending::Stranded(refusal) | Ending::Refused(refusal) => return Err(refusal),
             }
         };
-        let Planned { defined, found, staged, moves, .. } = std::mem::take(&mut *planned.lock().unwrap());
-        planned.lock().unwrap().found.clone_from(&found);
-        if let Some(request) = staged {
-            epoch = unless(&mut stuck, self.finish_swap(running, request, commit))
-                .await?
-                .map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;
-        }
         let settle = async {
             let epoch = epoch.max(self.until_placed(&(&defined.placed | &found), &moves).await?);
             let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
@@ -187,7 +186,7 @@ impl Gateway {
                 .map(|built| built.map_or(epoch, |built| built.max(epoch)))
         };
         // A refusal would say that none of the statements has taken effect.
-        unless(stuck, settle).await?.map_err(|error| {
+        settle.await.map_err(|error| {
             // Sending a swap of schemas again would undo it.
             if is_alone
                 && !builds
@@ -280,7 +279,7 @@ impl Gateway {
                 let cluster = self.uplink.cluster();
                 (cluster.newest().expect("a catalog came from it"), cluster.status().cloned().unwrap_or_default())
             };
-            let (base, change) = (old.catalog.version, change.clone());
+            let (base, change, stuck) = (old.catalog.version, change.clone(), stuck_views(&status));
             let may_be_whole = builds && refused_for != Some(base);
             let whole = if may_be_whole { whole_tables(&self.uplink, &old.catalog).await? } else { BTreeSet::new() };
             let work = {
@@ -297,7 +296,12 @@ impl Gateway {
             let draft = match draft {
                 Err(error) if error.code == Condition::SWAP_PENDING.code => {
                     drop((turn, place_in_queue.take()));
-                    self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version > base)).await;
+                    // The request may correct a pending view that comes to keep its fork behind.
+                    let has_news = |cluster: &Cluster| {
+                        let is_newly_stuck = cluster.status().is_some_and(|it| !stuck_views(it).is_subset(&stuck));
+                        cluster.newest().filter(|sealed| sealed.catalog.version > base || is_newly_stuck)
+                    };
+                    self.uplink.until(has_news).await;
                     continue;
                 }
                 Err(error) if error.code == LACKS_KEPT => {
@@ -317,14 +321,15 @@ impl Gateway {
                     self.cancel_replan(running, Hindrance::Statement).await?;
                     continue;
                 }
-                if place_in_queue.as_ref().is_none_or(|(queue, _)| queue != team) {
-                    drop(place_in_queue.take());
-                    let queue = self.sql.build_queues.lock().unwrap().entry(team.clone()).or_default().clone();
-                    place_in_queue = Some((team.clone(), queue.lock_owned().await));
-                }
-                self.uplink
-                    .until(|cluster| cluster.newest().filter(|sealed| !sealed.building.contains_key(team)))
-                    .await;
+                let idle = async {
+                    if place_in_queue.as_ref().is_none_or(|(queue, _)| queue != team) {
+                        drop(place_in_queue.take());
+                        let queue = self.queue_for_builds(team);
+                        place_in_queue = Some((team.clone(), queue.lock_owned().await));
+                    }
+                    self.uplink.until(|cluster| cluster.newest().filter(|it| !it.building.contains_key(team))).await;
+                };
+                self.unless_stuck(team, idle).await?;
                 continue;
             }
             if let Some(lifted) = self.lifting_of_old_stops(&old.catalog, &teams) {
@@ -353,6 +358,13 @@ impl Gateway {
             return Ok(epoch);
         }
         Err(Error::overloaded("other changes of the catalog kept coming first"))
+    }
+
+    /// The queue of the requests that wait for a team's backfill. Forks come and go, so unused queues are forgotten.
+    fn queue_for_builds(&self, team: &TeamId) -> Arc<tokio::sync::Mutex<()>> {
+        let mut queues = self.sql.build_queues.lock().unwrap();
+        queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+        queues.entry(team.clone()).or_default().clone()
     }
 }
 

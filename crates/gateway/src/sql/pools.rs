@@ -2,7 +2,8 @@
 //!
 //! A move takes two versions of the catalog. The first builds the view in its new pools while the old ones go on serving
 //! it. The second takes it out of the old ones. Any gateway makes that one, so a move outlives the gateway that began it.
-//! If a new pool stops the view, the second version puts it back instead, and records that for whoever waits.
+//! If a new pool stops the view or is stuck with it in a fork, the second version puts it back instead, and records that
+//! for whoever waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Planner;
 use super::define::LACKS_KEPT;
+use super::forks::waits::{is_behind, refusal_for_fork, stuck_fork};
 use super::select::patiently;
 use super::swap::placed_with;
 use crate::stops::Stopped;
@@ -162,15 +164,21 @@ fn departures(catalog: &Catalog) -> BTreeSet<(ViewId, TeamId)> {
 }
 
 impl Gateway {
-    /// Waits until these teams have built the views of a version, and gives an epoch at which they have.
+    /// Whether this gateway has seen an epoch at which the team has built the views of a version.
+    pub(super) fn has_built(&self, team: &TeamId, version: CatalogVersion) -> bool {
+        self.delivery.visible_in(team).is_some_and(|visible| visible.ready_in(team) >= version)
+    }
+
+    /// Waits until these teams have built the views of a version, and gives an epoch at which they have. It does not wait
+    /// for a fork that is behind.
     pub(super) async fn built_in(&self, teams: &[TeamId], version: CatalogVersion) -> Epoch {
         // The teams of one pool have different views, and any one pool will do.
         let mut epochs = BTreeMap::<&str, Epoch>::new();
         for team in teams {
             let gone = self.uplink.until(|cluster| {
-                cluster
-                    .newest()
-                    .filter(|newest| will_never_show(cluster.status().map(|it| &**it), newest, team, version))
+                let (status, newest) = (cluster.status()?, cluster.newest()?);
+                let is_left_behind = newest.catalog.version >= version && is_behind(status, team);
+                (is_left_behind || will_never_show(Some(status), &newest, team, version)).then_some(newest)
             });
             let built = tokio::select! {
                 visible = self.delivery.until_visible_in(team, |visible| visible.ready_in(team) >= version) => visible.epoch,
@@ -227,7 +235,12 @@ impl Gateway {
         for (_, begun) in moves {
             match newest.catalog.outcome(*begun) {
                 Outcome::Applied => {}
-                Outcome::GivenUp(GivenUp::Move(reason) | GivenUp::Request(reason)) => {
+                Outcome::GivenUp(GivenUp::StuckMove(reason) | GivenUp::StuckRequest(reason)) => {
+                    return Err(refusal_for_fork(reason));
+                }
+                Outcome::GivenUp(
+                    GivenUp::Move(reason) | GivenUp::Request(reason) | GivenUp::StrandedRequest(reason),
+                ) => {
                     return Err(Error::new(Kind::Invalid, "view_stopped", reason)
                         .hint("Nothing has changed. Remove the cause of the stop, or move the view to another pool."));
                 }
@@ -246,7 +259,10 @@ impl Gateway {
                 continue;
             }
             // A backfill takes as long as it takes. Once it is in the log, only the workers are missing, who may never return.
-            self.uplink.until(|cluster| cluster.newest().filter(is_built)).await;
+            let is_over = |cluster: &Cluster| {
+                cluster.newest().filter(|it| is_built(it) || cluster.status().is_some_and(|it| is_behind(it, &team)))
+            };
+            self.uplink.until(is_over).await;
             let built = self.built_in(std::slice::from_ref(&team), since);
             let built = patiently(format!("the workers of the pool \"{}\"", team.pool()), built).await;
             epoch = epoch
@@ -255,15 +271,21 @@ impl Gateway {
         Ok(epoch)
     }
 
-    /// Each view whose move has failed, with the reason: a new team has stopped it or its index.
-    fn failed_moves(&self, catalog: &Catalog) -> BTreeMap<ViewId, String> {
-        let stopped = self.stopped(catalog);
+    /// Each view whose move has failed, with the reason: a new team has stopped it or its index, or is a fork that is stuck.
+    fn failed_moves(&self, catalog: &Catalog) -> BTreeMap<ViewId, GivenUp> {
+        let status = self.uplink.cluster().status().cloned().unwrap_or_default();
+        let stopped = Stopped::of(&status, catalog);
         let failure = |(view, _): (ViewId, TeamId)| {
-            let replicas = catalog.replicas(view);
-            let Replica { team, .. } = serving(&replicas).find(|replica| stopped.is_in_team(view, &replica.team))?;
-            let (moved, name, pool) = (placed_with(catalog, view), &catalog.views[&view].name, team.pool());
-            let reason = format!("the pool \"{pool}\" has stopped \"{name}\", so it stays in its old pools");
-            catalog.pools.moves.contains_key(&moved).then_some((moved, reason))
+            let moved = Some(placed_with(catalog, view)).filter(|moved| catalog.pools.moves.contains_key(moved))?;
+            let failure_in = |Replica { team, since, .. }: &Replica| {
+                if stopped.is_in_team(view, team) {
+                    let (name, pool) = (&catalog.views[&view].name, team.pool());
+                    let reason = format!("the pool \"{pool}\" has stopped \"{name}\", so it stays in its old pools");
+                    return Some(GivenUp::Move(reason));
+                }
+                stuck_fork(&status, catalog, team).filter(|_| !self.has_built(team, *since)).map(GivenUp::StuckMove)
+            };
+            Some((moved, serving(&catalog.replicas(view)).find_map(failure_in)?))
         };
         departures(catalog).into_iter().filter_map(failure).collect()
     }
@@ -276,7 +298,7 @@ impl Gateway {
             for (view, reason) in &failed {
                 let Move { version, from } = catalog.pools.moves.remove(view).expect("it was just listed");
                 catalog.restore_pools(*view, from);
-                catalog.note_given_up(version, GivenUp::Move(reason.clone()));
+                catalog.note_given_up(version, reason.clone());
             }
             Ok(!failed.is_empty())
         };

@@ -7,15 +7,17 @@
 //! A transaction's writes must be applied with its swap, and only its own gateway has them. If that is gone, the others give
 //! the request up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_plan::{Catalog, GivenUp, Outcome, PendingSwap, Relation, assigned_pools};
 use freshet_protocol::{CatalogVersion, Epoch, TeamId, ViewId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::commit::Commit;
+use super::forks::is_stranded;
+use super::forks::waits::{FORK_IS_STUCK, refusal_for_fork, stuck_fork};
 use super::{Planner, Running};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
@@ -24,30 +26,44 @@ const TAKEOVER_INTERVAL: Duration = Duration::from_secs(1);
 /// During the backfill, how often a gateway checks that the request can still succeed.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How a staged request has ended.
+pub(super) enum Ending {
+    /// It is in effect at this epoch.
+    Applied(Epoch),
+    Refused(Error),
+    /// It only needs a new plan. The error is for a caller who makes none.
+    Stranded(Error),
+}
+
 impl Gateway {
-    /// Ends the request that was staged in this version. Returns an epoch at which it has taken effect, or else the
-    /// refusal. The outer error leaves the outcome unknown.
+    /// Ends the request that was staged in this version. An error leaves the outcome unknown.
     pub(super) async fn finish_swap(
         &self,
         running: &Running,
         request: CatalogVersion,
         mut commit: Option<&mut Commit>,
-    ) -> Result<Result<Epoch>> {
+    ) -> Result<Ending> {
+        let mut due_since = None;
         let ended = loop {
             self.until_swap_is_due(request).await?;
-            self.swap_or_give_up(running, request, commit.as_deref_mut()).await?;
+            let since = *due_since.get_or_insert_with(Instant::now);
+            self.swap_or_give_up(running, request, since, commit.as_deref_mut()).await?;
             let newest = self.delivery.catalogs().newest().await?;
             if pending_since(&newest.catalog, request).is_none() {
                 break newest;
             }
         };
+        let refusal = |reason| {
+            Error::new(Kind::Invalid, "replacement_failed", format!("the request was given up, because {reason}"))
+                .hint("Nothing has changed, and the old views go on.")
+        };
         match ended.catalog.outcome(request) {
-            Outcome::Applied | Outcome::GivenUp(GivenUp::Move(_)) => Ok(Ok(ended.since)),
-            Outcome::GivenUp(GivenUp::Request(reason)) => {
-                let message = format!("the request was given up, because {reason}");
-                let refusal = Error::new(Kind::Invalid, "replacement_failed", message);
-                Ok(Err(refusal.hint("Nothing has changed, and the old views go on.")))
+            Outcome::Applied | Outcome::GivenUp(GivenUp::Move(_) | GivenUp::StuckMove(_)) => {
+                Ok(Ending::Applied(ended.since))
             }
+            Outcome::GivenUp(GivenUp::Request(reason)) => Ok(Ending::Refused(refusal(reason))),
+            Outcome::GivenUp(GivenUp::StuckRequest(reason)) => Ok(Ending::Refused(refusal_for_fork(reason))),
+            Outcome::GivenUp(GivenUp::StrandedRequest(reason)) => Ok(Ending::Stranded(refusal(reason))),
             Outcome::Forgotten => Err(Error::unavailable("the outcome of the request is no longer on record")),
         }
     }
@@ -56,13 +72,14 @@ impl Gateway {
         &self,
         running: &Running,
         request: CatalogVersion,
+        due_since: Instant,
         commit: Option<&mut Commit>,
     ) -> Result<Epoch> {
         let for_sinks = Arc::new(Mutex::new(Vec::new()));
         let (gateway, lacking) = (self.clone(), for_sinks.clone());
         let swap = move |catalog: &mut Catalog| {
             let Some(pending) = pending_since(catalog, request) else { return Ok(false) };
-            match gateway.stop_that_fails(catalog, pending) {
+            match gateway.reason_to_give_up(catalog, pending) {
                 Some(reason) => freshet_sql::abandon_swap(catalog, request, reason),
                 None if gateway.is_built(catalog, pending) => {
                     let (sinks, mut lacking) = (catalog.sinks.clone(), lacking.lock().unwrap());
@@ -76,19 +93,24 @@ impl Gateway {
             Ok(true)
         };
         let reason = match self.change_with_writes(Planner::Statement { running, builds: false }, swap, commit).await {
-            Err(error) if !matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => error.message,
+            Err(error) if !matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => {
+                GivenUp::Request(error.message)
+            }
             outcome => {
                 let views = std::mem::take(&mut *for_sinks.lock().unwrap());
-                if !views.is_empty() {
-                    self.fetch_views_for_sinks(running, views).await?;
+                if views.is_empty() {
+                    return outcome;
                 }
-                return outcome;
+                match self.fetch_views_for_sinks(running, views, due_since).await {
+                    Err(error) if error.code == FORK_IS_STUCK => GivenUp::StuckRequest(error.message),
+                    fetched => return fetched.and(outcome),
+                }
             }
         };
         self.give_up(request, reason).await
     }
 
-    async fn give_up(&self, request: CatalogVersion, reason: String) -> Result<Epoch> {
+    async fn give_up(&self, request: CatalogVersion, reason: GivenUp) -> Result<Epoch> {
         let abandon = move |catalog: &mut Catalog| {
             let is_pending = pending_since(catalog, request).is_some();
             if is_pending {
@@ -99,7 +121,7 @@ impl Gateway {
         self.change_catalog(Planner::Own, abandon).await
     }
 
-    /// Waits until the request's views are built, or one of them is stopped, or the request has ended.
+    /// Waits until the request's views are built, or it must be given up, or it has ended.
     async fn until_swap_is_due(&self, request: CatalogVersion) -> Result<()> {
         self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version >= request)).await;
         loop {
@@ -118,17 +140,24 @@ impl Gateway {
     }
 
     fn is_due(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
-        self.is_built(catalog, pending) || self.stop_that_fails(catalog, pending).is_some()
+        self.is_built(catalog, pending) || self.reason_to_give_up(catalog, pending).is_some()
     }
 
     fn is_built(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
-        let has_built =
-            |team: &TeamId| self.delivery.visible_in(team).is_some_and(|it| it.ready_in(team) >= pending.version);
-        teams_of(catalog, pending).iter().all(has_built)
+        teams_of(catalog, pending).iter().all(|team| self.has_built(team, pending.version))
+    }
+
+    fn reason_to_give_up(&self, catalog: &Catalog, pending: &PendingSwap) -> Option<GivenUp> {
+        self.stop_that_fails(catalog, pending).or_else(|| {
+            let status = self.uplink.cluster().status().cloned()?;
+            let mut awaited =
+                teams_of(catalog, pending).into_iter().filter(|team| !self.has_built(team, pending.version));
+            awaited.find_map(|team| stuck_fork(&status, catalog, &team)).map(GivenUp::StuckRequest)
+        })
     }
 
     /// The reason to give the request up, if it would put a stopped view in the place of one that runs.
-    fn stop_that_fails(&self, catalog: &Catalog, pending: &PendingSwap) -> Option<String> {
+    fn stop_that_fails(&self, catalog: &Catalog, pending: &PendingSwap) -> Option<GivenUp> {
         let status = self.uplink.cluster().status().cloned()?;
         status.teams.iter().find_map(|team| {
             let is_own_stop = |view| team.view_stops.iter().any(|stop| stop.view == view);
@@ -138,14 +167,17 @@ impl Gateway {
                 Some(staged) => assigned_pools(&staged.to).contains(team.name.pool()),
                 None => catalog.is_staged(Relation::View(view)) && (is_own_stop(view) || !was_stopped(view)),
             };
-            let name = catalog.name_after_swap(catalog.stopped_in(team).into_keys().find(fails)?);
-            Some(format!("the pool \"{}\" has stopped \"{name}\", or something that it reads", team.name.pool()))
+            let (view, failure) = catalog.stopped_in(team).into_iter().find(|(view, _)| fails(view))?;
+            let (name, pool) = (catalog.name_after_swap(view), team.name.pool());
+            let reason = format!("the pool \"{pool}\" has stopped \"{name}\", or something that it reads");
+            let needs_new_plan = is_stranded(&failure) && is_own_stop(view);
+            Some(if needs_new_plan { GivenUp::StrandedRequest(reason) } else { GivenUp::Request(reason) })
         })
     }
 
     /// Finishes the swaps that other gateways have left pending. It never ends.
     pub(crate) async fn watch_swaps(self) {
-        let mut due = BTreeSet::new();
+        let mut due = BTreeMap::new();
         loop {
             sleep(TAKEOVER_INTERVAL).await;
             let Ok(version) = self.delivery.catalogs().newest().await else { continue };
@@ -154,15 +186,17 @@ impl Gateway {
                 if let Some(runner) = pending.runner {
                     if self.uplink.is_gone(runner).await == Ok(true) {
                         // If this fails, it is tried again in the next round.
-                        self.give_up(pending.version, "its gateway or its client was gone".into()).await.ok();
+                        let reason = GivenUp::Request("its gateway or its client was gone".into());
+                        self.give_up(pending.version, reason).await.ok();
                     }
                 } else if self.is_due(&version.catalog, pending) {
-                    due.insert(pending.version);
+                    due.insert(pending.version, due_before.get(&pending.version).copied().unwrap_or_else(Instant::now));
                 }
             }
-            for &version in due.intersection(&due_before) {
-                let finish =
-                    async { self.swap_or_give_up(&self.start_statement(&Grant::default())?, version, None).await };
+            for (&version, &since) in due.iter().filter(|(version, _)| due_before.contains_key(version)) {
+                let finish = async {
+                    self.swap_or_give_up(&self.start_statement(&Grant::default())?, version, since, None).await
+                };
                 if let Err(error) = finish.await {
                     tracing::warn!(%version, "a pending replacement of views did not succeed: {error}");
                 }

@@ -89,6 +89,8 @@ pub struct Definer<'a> {
     cascaded: BTreeSet<Relation>,
     /// The views that the present statement has dropped or replaced.
     removed_views: BTreeMap<ViewId, View>,
+    /// The queries that the statements themselves have given to views, by the views' names.
+    written_queries: BTreeMap<String, String>,
 }
 
 /// The plan that a view's query would get today, unless it would be refused. The catalog is left as it is.
@@ -139,6 +141,7 @@ impl<'a> Definer<'a> {
             refilled: BTreeSet::new(),
             cascaded: BTreeSet::new(),
             removed_views: BTreeMap::new(),
+            written_queries: BTreeMap::new(),
         }
     }
 
@@ -302,6 +305,7 @@ impl<'a> Definer<'a> {
             let in_query = self.bind((&*parse_query(&sql)?, &statement.search_path), &definition, false)?.mentions;
             sql = self.with_whole_names(&sql, in_query);
         }
+        self.written_queries.insert(create.name.clone(), sql.clone());
         let mut view = View {
             name: create.name.clone(),
             sql,

@@ -76,8 +76,8 @@ pub fn define_or_stage(catalog: &mut Catalog, statements: &[Statement]) -> Resul
 /// As [`crate::define`], but statements that replace a materialized view are staged: they then join [`Catalog::pending`], and
 /// take effect with [`swap`].
 ///
-/// While swaps are pending, only `DROP` and requests that are independent of them are taken. Others fail with
-/// [`Condition::SWAP_PENDING`].
+/// While swaps are pending, only `DROP`, corrections of a view that spins, and requests that are independent of them are
+/// taken. Others fail with [`Condition::SWAP_PENDING`].
 pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
     Defined::of_transaction(catalog, statements, stops, false)
 }
@@ -159,18 +159,56 @@ fn define_beside_swaps(catalog: &mut Catalog, request @ Request { statements, ..
     let is_harmless = |statement: &Statement| is_drop(statement) || statement.tag() == "CREATE TABLE";
     if !statements.iter().all(is_harmless) {
         return define_if_independent(catalog, request)
+            .or_else(|| define_as_correction(catalog, request))
             .ok_or_else(|| Condition::SWAP_PENDING.error("another request is replacing views"));
     }
     let has_changed = crate::define(catalog, statements)?;
     for request in Vec::from_iter(catalog.pending.iter().map(|pending| pending.version)) {
         if has_changed && let Err(error) = swap_request(&mut catalog.clone(), request) {
-            abandon_swap(catalog, request, error.message);
+            abandon_swap(catalog, request, GivenUp::Request(error.message));
         }
     }
     Ok(Defined { has_changed, ..Defined::default() })
 }
 
+/// Gives up the pending requests that the statements [correct](corrected_view), if nothing else is then in their way.
+fn define_as_correction(catalog: &mut Catalog, request: Request) -> Option<Defined> {
+    let (version, name) =
+        catalog.pending.iter().find_map(|it| Some((it.version, corrected_view(catalog, it, request)?)))?;
+    let (mut after, reason) = (catalog.clone(), format!("a later request has given \"{name}\" another query"));
+    abandon_swap(&mut after, version, GivenUp::Request(reason));
+    let defined = Defined::of_transaction(&mut after, request.statements, request.stops, request.has_writes).ok()?;
+    *catalog = after;
+    Some(Defined { has_changed: true, ..defined })
+}
+
+/// A view of the pending request that keeps its fork behind or is read by one that does, and for which the later request has
+/// another query.
+fn corrected_view<'a>(catalog: &'a Catalog, pending: &PendingSwap, later: Request) -> Option<&'a str> {
+    let stuck = later.stops.stuck.iter().copied().map(Relation::View).filter(|it| pending.staged.contains(it));
+    let suspects = &catalog.relations_behind(stuck) & &pending.staged;
+    suspects.first()?;
+    let mut after = catalog.clone();
+    abandon_swap(&mut after, pending.version, GivenUp::Request(String::new()));
+    let mut definer = Definer::new(&mut after);
+    definer.stops = later.stops.clone();
+    definer.apply_all(later.statements).ok()?;
+    suspects.into_iter().find_map(|suspect| {
+        let Relation::View(view) = suspect else { return None };
+        let name = catalog.name_after_swap(view);
+        (*definer.written_queries.get(name)? != catalog.views[&view].sql).then_some(name)
+    })
+}
+
+/// Whether two catalogs differ, and only in who may see or write what.
+fn differ_in_access(before: &Catalog, after: &Catalog) -> bool {
+    let Catalog { tokens, policies, row_security, redefined, .. } = after.clone();
+    before != after && *after == Catalog { tokens, policies, row_security, redefined, ..before.clone() }
+}
+
 /// Applies or stages the statements, if they and each pending request mean the same whichever comes first.
+///
+/// Policies and rights only have to fit the pending views too. They pass to those at the swap, and must not wait for it.
 fn define_if_independent(catalog: &mut Catalog, request @ Request { statements, .. }: Request) -> Option<Defined> {
     let mut after = catalog.clone();
     let defined = apply_or_stage(&mut after, request).ok()?;
@@ -179,12 +217,13 @@ fn define_if_independent(catalog: &mut Catalog, request @ Request { statements, 
     changes.extend(defined.resumed.iter().copied().map(Relation::Table));
     let made = after.views.range(ViewId(catalog.next_id)..).map(|(id, _)| Relation::View(*id));
     let reads = after.relations_behind(made.chain(changes.iter().copied()));
+    let is_about_access = differ_in_access(catalog, &after);
     for pending in &catalog.pending {
         let is_in_its_way = !changes.is_disjoint(&catalog.relations_behind(&pending.staged | &pending.changed))
             || names_any(catalog, &parse_stored(pending).ok()?, &changes)
             // A transaction's writes are encoded for the tables as they were.
             || pending.runner.is_some() && changes.iter().any(|it| matches!(it, Relation::Table(_)));
-        let depends_on_it = names_any(catalog, statements, &pending.changed)
+        let depends_on_it = !is_about_access && names_any(catalog, statements, &pending.changed)
             || own.is_some() && !reads.is_disjoint(&pending.changed)
             // A table that is being widened has columns that may be taken back.
             || pending.widened.iter().any(|(table, _)| reads.contains(&Relation::Table(*table)));
@@ -322,13 +361,13 @@ fn adopt(
 
 /// Gives a pending request up, and records the reason for whoever waits for it. Columns that the request added remain
 /// as dropped columns, since stored rows may have them.
-pub fn abandon_swap(catalog: &mut Catalog, request: CatalogVersion, reason: String) {
+pub fn abandon_swap(catalog: &mut Catalog, request: CatalogVersion, reason: GivenUp) {
     let pending = take_pending(catalog, request);
     take_staged(catalog, &pending);
     for (view, staged) in pending.moves {
         catalog.restore_pools(view, staged.from);
     }
-    catalog.note_given_up(pending.version, GivenUp::Request(reason));
+    catalog.note_given_up(pending.version, reason);
 }
 
 fn take_staged(catalog: &mut Catalog, pending: &PendingSwap) -> (BTreeMap<TableId, Table>, BTreeMap<ViewId, View>) {

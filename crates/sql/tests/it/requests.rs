@@ -289,3 +289,46 @@ fn failed_move_commits_its_writes() {
         assert_eq!(after.stages_request(), has_writes);
     }
 }
+
+const READERS: &str = "CREATE VIEW plain AS SELECT x FROM t; CREATE VIEW other AS SELECT n FROM scratch;
+    CREATE MATERIALIZED VIEW reader AS SELECT x, n FROM plain, other";
+
+#[test]
+fn only_another_query_for_a_view_that_spins_ends_its_pending_request() {
+    let plain = |query| format!("CREATE OR REPLACE VIEW plain AS SELECT {query} AS x FROM t");
+    for (later, is_correction) in [
+        (&*plain("x + 2"), true),
+        ("CREATE OR REPLACE VIEW plain AS SELECT x FROM t", true),
+        ("CREATE OR REPLACE MATERIALIZED VIEW reader AS SELECT 1", true),
+        ("DROP MATERIALIZED VIEW reader; CREATE MATERIALIZED VIEW reader AS SELECT 1", true),
+        (&*plain("x + 1"), false),
+        (&*plain("nothing"), false),
+        ("CREATE OR REPLACE VIEW other AS SELECT n + 1 AS n FROM scratch", false),
+        ("CREATE INDEX ON reader (x)", false),
+    ] {
+        let mut scene = Scene::new(&format!("{SCHEMA}; {READERS}"));
+        scene.run(&plain("x + 1")).unwrap();
+        let first = scene.catalog.version;
+        assert!(scene.run(later).is_err(), "{later} waits for a backfill that gets on");
+        scene.stops.stuck.extend(scene.catalog.views.keys().last());
+        assert_eq!(scene.run(later).is_ok_and(|it| it.has_changed), is_correction, "{later}");
+        assert_eq!(matches!(scene.catalog.outcome(first), Outcome::GivenUp(_)), is_correction, "{later}");
+    }
+}
+
+#[test]
+fn a_policy_does_not_wait_for_a_replacement_that_it_fits() {
+    let mut scene = Scene::new(&format!("{SCHEMA}; {READERS}"));
+    scene.run("CREATE OR REPLACE MATERIALIZED VIEW reader AS SELECT id, x FROM t").unwrap();
+    assert!(scene.run("CREATE POLICY lacking ON reader USING (n = 1)").is_err());
+    scene.run("ALTER TABLE reader ENABLE ROW LEVEL SECURITY").unwrap();
+    scene.run("CREATE POLICY own ON reader USING (x = 1)").unwrap();
+    for is_swapped in [false, true] {
+        if is_swapped {
+            swap(&mut scene.catalog).unwrap();
+        }
+        let reader = Relation::View(scene.view("reader"));
+        assert!(scene.catalog.is_protected(reader));
+        assert_eq!(Vec::from_iter(scene.catalog.policies[&reader].keys()), ["own"]);
+    }
+}

@@ -26,10 +26,7 @@ async fn a_view_over_a_retention_loses_nothing_in_a_fork_a_crash_and_a_merge() {
     scene.run("INSERT INTO t SELECT generate_series(1, 2000), 12000").await;
     assert_eq!(scene.forked().await, ["hashed"]);
     scene.cluster.kill("w2").unwrap();
-    // A statement waits for a fork for a minute, after which its backfill goes on without it.
-    if let Err(code) = scene.ask("CREATE MATERIALIZED VIEW reader AS SELECT 2 * count AS twice FROM hashed").await {
-        assert_eq!(code, "pool_too_far_behind");
-    }
+    scene.run("CREATE MATERIALIZED VIEW reader AS SELECT 2 * count AS twice FROM hashed").await;
     assert_eq!(scene.forked().await, ["hashed", "reader"]);
     scene.until_computed().await;
 
@@ -78,17 +75,6 @@ async fn a_backfill_that_never_ends_holds_up_no_other_view_and_no_other_backfill
     scene.until_merged().await;
     assert_eq!(scene.run("INSERT INTO t VALUES (0, 1); TABLE beats").await, json!([[1]]));
     assert_eq!(scene.run("TABLE costly").await, json!([[64_032]]));
-}
-
-#[tokio::test]
-async fn a_replacement_whose_backfill_never_ends_gets_an_answer() {
-    let mut scene = Scene::new(1, "1GiB", "400ms").await;
-    scene.run("CREATE TABLE t (n INT); INSERT INTO t VALUES (900000)").await;
-    scene.run("CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM t").await;
-    let refusal =
-        scene.client.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT max({SLOW}) FROM t")).await;
-    assert!(refusal.unwrap_err().to_string().contains("the backfill of \"v\" is too costly to wait for"));
-    assert_eq!(scene.run("TABLE v").await, json!([[900_000]]));
 }
 
 #[tokio::test]
