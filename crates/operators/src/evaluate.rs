@@ -3,7 +3,7 @@
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use freshet_plan::Expr;
 use freshet_rows::Batch;
-use freshet_scalar::Program;
+use freshet_scalar::{Program, RowFailure};
 
 use crate::Errors;
 
@@ -35,7 +35,7 @@ impl Evaluator {
             for failure in failures {
                 sound.resize(batch.len(), true);
                 if std::mem::take(&mut sound[failure.row]) {
-                    errors.error(output, &failure.error, batch.counts[failure.row]);
+                    report(&failure, batch, output, errors);
                 }
             }
         }
@@ -60,7 +60,12 @@ impl Predicate {
     /// NULL for a row that fails.
     pub fn test(&self, batch: &Batch, output: Option<u32>, errors: &mut dyn Errors) -> BooleanArray {
         let (truth, failures) = self.0.evaluate(&batch.columns, batch.len());
-        failures.iter().for_each(|failure| errors.error(output, &failure.error, batch.counts[failure.row]));
+        failures.iter().for_each(|failure| report(failure, batch, output, errors));
         truth.as_boolean().clone()
     }
+}
+
+fn report(failure: &RowFailure, batch: &Batch, output: Option<u32>, errors: &mut dyn Errors) {
+    let row = |column: usize| batch.columns[column].slice(failure.row, 1);
+    errors.error_in_row(output, &failure.error, batch.counts[failure.row], &row);
 }

@@ -8,6 +8,7 @@
 //! - Whatever must outlive a call lives in [`Context::tables`]. An operator is made anew in each generation.
 //! - A node is called only when it has input, or as its [`Wake`] says.
 
+use arrow::array::ArrayRef;
 use freshet_protocol::step::Fuel;
 use freshet_protocol::{Epoch, Leap, Timestamp, Vnode};
 use freshet_rows::Batch;
@@ -27,6 +28,12 @@ pub trait Errors {
     /// An error is a row: retracting its cause must report an equal error with the opposite count. A view is in error
     /// for as long as they do not cancel. The node's state must stay right, so that the view can heal.
     fn error(&mut self, output: Option<u32>, error: &Error, count: i64);
+
+    /// As [`Errors::error`], for a row of the node's input, or for one of a join's pairs. `row` gives the value of any
+    /// column that the output is made of. From those, sinks learn which of their events are in doubt.
+    fn error_in_row(&mut self, output: Option<u32>, error: &Error, count: i64, _row: &dyn Fn(usize) -> ArrayRef) {
+        self.error(output, error, count);
+    }
 }
 
 pub trait Emit: Errors {

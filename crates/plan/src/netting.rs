@@ -27,8 +27,9 @@ pub struct Netting {
     pub first: Epoch,
     pub last: Epoch,
     pub cause: GapCause,
-    /// Whether the sink waits before them until they are accepted.
+    /// Whether the sink waits until they are accepted, once it has sent the epochs up to `certain_upto`.
     pub holds_sink: bool,
+    pub certain_upto: Epoch,
 }
 
 impl Nettings {
@@ -40,13 +41,20 @@ impl Nettings {
             match self.named.iter_mut().rfind(|old| is_full && old.view == new.view) {
                 Some(old) => {
                     (old.last, old.cause) = (new.last, old.cause.and(new.cause));
-                    old.holds_sink |= new.holds_sink;
+                    if !old.holds_sink {
+                        (old.holds_sink, old.certain_upto) = (new.holds_sink, new.certain_upto);
+                    }
                 }
                 None => self.named.push(new.clone()),
             }
             self.judged = upto;
         }
         self.judged != judged
+    }
+
+    /// The last epoch that the sink may send, if it must wait.
+    pub fn held_after(&self) -> Option<Epoch> {
+        self.named.iter().filter(|netting| netting.holds_sink).map(|netting| netting.certain_upto).min()
     }
 
     pub fn describe(&self, public: impl Fn(Epoch) -> PublicEpoch) -> String {
@@ -68,7 +76,14 @@ mod tests {
     use super::*;
 
     fn stop(first: u64, last: u64) -> Netting {
-        Netting { view: "v".into(), first: Epoch(first), last: Epoch(last), cause: GapCause::Stop, holds_sink: false }
+        Netting {
+            view: "v".into(),
+            first: Epoch(first),
+            last: Epoch(last),
+            cause: GapCause::Stop,
+            holds_sink: false,
+            certain_upto: Epoch(first - 1),
+        }
     }
 
     #[test]
@@ -87,6 +102,9 @@ mod tests {
         for first in (10..1000).step_by(10) {
             nettings.add(&[Netting { holds_sink: first == 500, ..stop(first, first + 1) }], Epoch(first + 2));
         }
-        assert_eq!(nettings.named[NAMED_MAX - 1..], [Netting { holds_sink: true, ..stop(160, 991) }]);
+        assert_eq!(
+            nettings.named[NAMED_MAX - 1..],
+            [Netting { holds_sink: true, certain_upto: Epoch(499), ..stop(160, 991) }]
+        );
     }
 }

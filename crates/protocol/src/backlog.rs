@@ -47,6 +47,8 @@ pub enum BacklogQuestion {
     /// Asks for about `bytes_max` of the net change in `after + 1 ..= upto`, as whole vnodes of `from .. until`. It
     /// includes a snapshot that the sink does not want only if `is_whole` is set.
     Page { after: Epoch, upto: Epoch, from: Vnode, until: Vnode, bytes_max: u64, is_whole: bool },
+    /// Asks for the [`Doubt`]s of `after + 1 ..= upto`.
+    Doubts { after: Epoch, upto: Epoch },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub enum BacklogReply {
     Survey(Survey),
     Epochs(BacklogEpochs),
     Page(BacklogPage),
+    /// In order, each with its epoch and that epoch's time. Only one worker knows them.
+    Doubts(Vec<((Epoch, Timestamp), Doubt)>),
     /// The backlog has not begun, or has been dropped, or the snapshot that was asked for is still being copied.
     NotReady,
     /// Another gateway has sent these epochs, and they are deleted.
@@ -145,6 +149,25 @@ impl Gap {
     pub fn contains(&self, epoch: Epoch) -> bool {
         self.start <= epoch && self.end.is_none_or(|end| epoch < end)
     }
+}
+
+/// What an epoch has changed about which rows of a view in error can't be relied on. Backlogs store it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// So many more errors, or fewer, are about failed rows that can bear only on these rows of the view.
+    Errors(DoubtedRows, i64),
+    /// Another view has taken over, which has none of the earlier errors, and may have others.
+    Switch,
+    /// From here on, there is no telling.
+    Unknown,
+}
+
+/// The rows of a view that have certain values in some columns of their key. Without any column, those are all.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DoubtedRows {
+    pub columns: Vec<usize>,
+    /// Of those values, encoded as a key.
+    pub hash: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,11 +3,12 @@
 mod gaps;
 
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
-use freshet_delivery::sink_backlog::{BacklogError, Backlogs, Outstanding, Span};
+use anyhow::{Context as _, Result};
+use freshet_delivery::sink_backlog::{BacklogError, BacklogReader, Backlogs, Outstanding, Span};
 use freshet_gateway::Planner;
 use freshet_gateway::sinks::problem_prefix;
 use freshet_plan::{Catalog, Sink, SinkDestination, SinkHalt};
@@ -17,6 +18,7 @@ use freshet_sources::Context;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::gaps::Judged;
 use crate::destination::{Destination, Target};
 use crate::events::{Chunk, Decoded, Position};
 use crate::lease::Lease;
@@ -75,6 +77,15 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
 enum Pass {
     Preview,
     Write,
+}
+
+/// What one commit sends.
+struct Round<'a> {
+    outstanding: &'a Outstanding,
+    judged: &'a Judged,
+    span: Span,
+    /// It is within the span if the sink must wait there.
+    end: Position,
 }
 
 struct Runner<'a> {
@@ -191,21 +202,25 @@ impl Runner<'_> {
     }
 
     async fn send(&self, mut destination: impl Destination) -> Result<Infallible> {
-        let mut judged = Epoch(0);
+        let mut judged = Judged::default();
         loop {
             let (began, checkpoint) = (Instant::now(), self.backlogs.checkpoint().await);
             let mut outstanding = self.survey().await?;
-            let hold = self.name_gaps(&mut outstanding, &mut judged).await?;
+            let hold = self.name_gaps(&outstanding, &mut judged).await?;
+            let limit = hold.as_ref().map(|hold| self.limit(&mut outstanding, hold.last));
             let span = next_span(&outstanding);
             if let Some(span) = span {
+                let end = limit.into_iter().fold(Position::end_of(span.upto), Position::min);
+                let end = end.max(self.target.known().position);
+                let round = Round { outstanding: &outstanding, judged: &judged, span, end };
                 while destination.needs_preview().await? {
-                    self.read_span(&mut destination, &outstanding, span, Pass::Preview).await?;
+                    self.read_round(&mut destination, &round, Pass::Preview).await?;
                 }
-                self.read_span(&mut destination, &outstanding, span, Pass::Write).await?;
-                destination.commit(Position::end_of(span.upto)).await?;
-                self.target.advance(Position::end_of(span.upto), 0);
+                self.read_round(&mut destination, &round, Pass::Write).await?;
+                destination.commit(end).await?;
+                self.target.advance(end, 0);
             }
-            self.report(hold.or_else(|| self.cause_of_wait(&outstanding)));
+            self.report(hold.map(|hold| hold.reason).or_else(|| self.cause_of_wait(&outstanding)));
             if span.map(|span| span.upto) == outstanding.ready {
                 tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))
                     .await;
@@ -216,35 +231,62 @@ impl Runner<'_> {
         }
     }
 
-    async fn read_span(
+    /// Lets no more be ready than it takes to send the epochs up to `last`, and gives the position after those.
+    fn limit(&self, outstanding: &mut Outstanding, last: Epoch) -> Position {
+        let around = outstanding.around(last);
+        let limit = Position { sent: around.after, ..Position::end_of(last) };
+        outstanding.end_by(if self.target.known().position < limit { around.upto } else { around.after });
+        limit
+    }
+
+    async fn read_round(&self, destination: &mut impl Destination, round: &Round<'_>, pass: Pass) -> Result<()> {
+        let (Round { outstanding, judged, span, end }, begun) = (round, self.target.known().position);
+        for view in (0..self.target.sink.views.len()).filter(|_| span.after < span.upto) {
+            let mut rest = *span;
+            for gap in judged.certain_in(outstanding, view, rest) {
+                let before = self.backlogs.read(view, outstanding, Span { upto: gap.before(), ..rest });
+                self.read_view(destination, view, before, begun..=*end, pass).await?;
+                let certain = self.backlogs.read_certain(view, outstanding, gap).await?;
+                let certain = certain.context("another team has taken over the epochs of an error")?;
+                self.read_view(destination, view, certain, begun..=*end, pass).await?;
+                rest.after = Span::of(gap).upto;
+            }
+            let reader = self.backlogs.read(view, outstanding, rest);
+            let reader = if self.target.sink.settings.merges_epochs() { reader.merged() } else { reader };
+            self.read_view(destination, view, reader, begun..=*end, pass).await?;
+        }
+        Ok(())
+    }
+
+    /// Passes on the events that follow the first of these positions, up to the second, which ends an epoch.
+    async fn read_view(
         &self,
         destination: &mut impl Destination,
-        outstanding: &Outstanding,
-        span: Span,
+        view: usize,
+        mut reader: BacklogReader<'_>,
+        unsent: RangeInclusive<Position>,
         pass: Pass,
     ) -> Result<()> {
         let (Target { sink, context, .. }, writer) = (&self.target, &self.target.writer());
-        let last = self.target.known().position;
-        for (view, definition) in sink.views.iter().enumerate().filter(|_| span.after < span.upto) {
-            let reader = self.backlogs.read(view, outstanding, span);
-            let mut reader = if sink.settings.merges_epochs() { reader.merged() } else { reader };
-            while let Some(piece) = reader.next().await? {
-                let (span, time, decoded) = (piece.span, piece.time, Decoded::new(definition, &piece));
-                let (epoch, columns, types) =
-                    (context.gateway.uplink.public(span.upto), &decoded.columns, &decoded.types);
-                let from = if span.upto == last.epoch { last.place + 1 } else { 0 };
-                for events in decoded.chunks(from, sink.settings.only_inserts) {
-                    let chunk = Chunk { view, span, epoch, time, writer, columns, types, events };
-                    match pass {
-                        Pass::Preview => destination.preview(&chunk)?,
-                        Pass::Write => destination.write(&chunk).await?,
-                    }
-                    if self.target.known().position > last {
-                        self.report(None);
-                    }
-                    // The lease is renewed on this task.
-                    tokio::task::yield_now().await;
+        let (last, end) = unsent.into_inner();
+        while let Some(piece) = reader.next().await?.filter(|piece| piece.span.upto <= end.epoch) {
+            if piece.span.upto < last.epoch {
+                continue;
+            }
+            let (span, time, decoded) = (piece.span, piece.time, Decoded::new(&sink.views[view], &piece));
+            let (epoch, columns, types) = (context.gateway.uplink.public(span.upto), &decoded.columns, &decoded.types);
+            let from = if span.upto == last.epoch { last.place + 1 } else { 0 };
+            for events in decoded.chunks(from, sink.settings.only_inserts) {
+                let chunk = Chunk { view, span, epoch, time, writer, columns, types, events };
+                match pass {
+                    Pass::Preview => destination.preview(&chunk)?,
+                    Pass::Write => destination.write(&chunk).await?,
                 }
+                if self.target.known().position > last {
+                    self.report(None);
+                }
+                // The lease is renewed on this task.
+                tokio::task::yield_now().await;
             }
         }
         Ok(())

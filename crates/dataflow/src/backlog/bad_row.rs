@@ -4,18 +4,15 @@ use freshet_plan::{NodeId, Op, Task};
 use freshet_protocol::backlog::GapCause;
 use freshet_protocol::{TableId, ViewId};
 
+use super::lineage::node_of;
 use crate::circuit::Circuit;
 
 /// The cause of an error that begins in an epoch with these [rows](freshet_protocol::work::Work::table_rows).
 pub fn cause_of_error(circuit: &Circuit, view: ViewId, table_rows: &[(TableId, u64)]) -> GapCause {
-    match node_of(circuit, view).and_then(|node| only_table(circuit, node)) {
+    match node_of(circuit.graph(), view).and_then(|node| only_table(circuit, node)) {
         Some(table) if table_rows.contains(&(table, 1)) => GapCause::BadRow,
         _ => GapCause::Error,
     }
-}
-
-fn node_of(circuit: &Circuit, view: ViewId) -> Option<NodeId> {
-    circuit.graph().nodes.iter().find(|(_, node)| node.task == Task::Sink(view)).map(|(id, _)| *id)
 }
 
 /// The table whose writes alone change a node's rows, if each of its rows bears on at most one of those.
@@ -27,7 +24,7 @@ fn only_table(circuit: &Circuit, mut id: NodeId) -> Option<TableId> {
                 let it = circuit.catalog.tables.get(table)?;
                 return (it.expiry.is_none() && it.retention.is_none() && it.watermark.is_none()).then_some(*table);
             }
-            (Task::Op(Op::View(view)), _) => node_of(circuit, *view)?,
+            (Task::Op(Op::View(view)), _) => node_of(circuit.graph(), *view)?,
             (Task::Op(Op::Filter(_) | Op::Project(_) | Op::Aggregate(_) | Op::Union), [input]) => input.node,
             (Task::Sink(_) | Task::Select(_) | Task::Partials(_), [input]) => input.node,
             (Task::Totals(totals), [input]) if totals.rankings.is_empty() => input.node,

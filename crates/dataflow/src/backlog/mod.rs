@@ -11,14 +11,18 @@
 //! all differences at once.
 
 mod bad_row;
+mod doubts;
 mod gaps;
+mod lineage;
 mod queue;
 mod read;
 
-use std::collections::BTreeSet;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_operators::Record;
 use freshet_plan::{NodeId, Placement, SinkStart};
-use freshet_protocol::backlog::{BacklogId, GapCause};
+use freshet_protocol::backlog::{BacklogId, Doubt, GapCause};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
@@ -27,12 +31,15 @@ use freshet_state::{Key, State};
 use serde::{Deserialize, Serialize};
 
 use self::bad_row::cause_of_error;
+pub use self::doubts::Doubts;
+use self::doubts::Ways;
 use self::gaps::Gaps;
 use self::queue::{Head, Kind, Queues};
 pub use self::read::answer;
 use crate::answer::scan;
 use crate::bag::Change;
 use crate::circuit::{Circuit, stored_node};
+use crate::lane::Stop;
 use crate::ledger::{HOME, Ledger, decode, encode};
 
 /// What one thread may compare for one backlog in one epoch. It takes a few milliseconds.
@@ -43,6 +50,8 @@ const DELETED_BYTES_MAX: usize = 4 << 20;
 const ENTRY_BYTES: usize = 1024;
 /// The slot of the [`Following`], after those of the [`Queues`].
 const FOLLOWING_SLOT: u8 = 3;
+/// The name under which [`Doubts`] are sent. It has no state.
+pub const DOUBTS_NODE: NodeId = NodeId(u32::MAX - 3);
 
 /// No view or table has a backlog's number, so their nodes are free for it.
 fn node_of_rows(id: BacklogId) -> NodeId {
@@ -99,6 +108,8 @@ impl Following {
 pub struct Backlogs {
     all: Vec<Backlog>,
     owned: Vec<Vnode>,
+    /// Worked out when the first error needs them.
+    ways: OnceCell<Ways>,
 }
 
 struct Backlog {
@@ -169,9 +180,13 @@ impl Backlogs {
             if stored != Some(backlog.following) {
                 backlog.following.write(state, id, epoch);
             }
+            // A view that has lost its name may go on changing, and none of that is an event.
+            if backlog.absence.is_some() && owned.first() == Some(&HOME) {
+                Gaps::open(state.tables(node_of_gaps(id), epoch)).note_doubts((epoch, work.time), &[Doubt::Unknown]);
+            }
             all.push(backlog);
         }
-        Backlogs { all, owned }
+        Backlogs { all, owned, ways: OnceCell::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -219,6 +234,24 @@ impl Backlogs {
         }
     }
 
+    pub fn ways(&self, circuit: &Circuit) -> &Ways {
+        self.ways.get_or_init(|| Ways::of(circuit))
+    }
+
+    /// Stores the records of a step's [`Doubts`].
+    pub fn keep_doubts(&self, state: &mut State, at: (Epoch, Timestamp), records: &[Record]) -> Result<(), Stop> {
+        let mut by_backlog = BTreeMap::<BacklogId, Vec<Doubt>>::new();
+        for record in records {
+            let (id, doubt) =
+                postcard::from_bytes(record.bytes).map_err(|error| Stop::Malformed(format!("a doubt: {error}")))?;
+            by_backlog.entry(id).or_default().push(doubt);
+        }
+        for (id, doubts) in self.all.iter().filter_map(|backlog| by_backlog.get_key_value(&backlog.id)) {
+            Gaps::open(state.tables(node_of_gaps(*id), at.0)).note_doubts(at, doubts);
+        }
+        Ok(())
+    }
+
     /// Does a bounded amount of comparing and deleting, once the operators of a stage have run.
     pub fn maintain(&mut self, state: &mut State, epoch: Epoch, stage: usize) {
         for backlog in self.all.iter_mut().filter(|backlog| backlog.stage == stage) {
@@ -255,7 +288,13 @@ impl Backlogs {
                 None => cause_of_error(circuit, backlog.view, table_rows),
             });
             let mut gaps = Gaps::open(state.tables(node_of_gaps(backlog.id), at.0));
+            if let Some(last) = backlog.following.switch.filter(|_| is_in_error) {
+                gaps.recognize_error(last.epoch);
+            }
             gaps.note(at, backlog.absence.or(error));
+            if switch.is_some() {
+                gaps.note_doubts(at, &[Doubt::Switch]);
+            }
             if switch.is_some_and(|switch| switch.repartitions) {
                 gaps.note_repartition(at);
             }

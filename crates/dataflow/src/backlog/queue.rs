@@ -69,7 +69,12 @@ fn put(map: &mut Map, key: Key, head: &impl Serialize, tail: &[u8]) {
 
 impl<'a> Queues<'a> {
     pub fn open(tables: Tables<'a>) -> Self {
-        Queues { heads: tables.map(0), labels: tables.map(1), rows: tables.map(2) }
+        Queues::open_at(tables, 0)
+    }
+
+    /// They take three slots.
+    pub fn open_at(tables: Tables<'a>, slot: u8) -> Self {
+        Queues { heads: tables.map(slot), labels: tables.map(slot + 1), rows: tables.map(slot + 2) }
     }
 
     pub fn head(&self, vnode: Vnode) -> Head {

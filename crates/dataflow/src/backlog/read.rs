@@ -35,7 +35,8 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     };
     let (BacklogQuestion::Survey { after, .. }
     | BacklogQuestion::Epochs { after, .. }
-    | BacklogQuestion::Page { after, .. }) = question;
+    | BacklogQuestion::Page { after, .. }
+    | BacklogQuestion::Doubts { after, .. }) = question;
     let sent = match question {
         BacklogQuestion::Survey { sent, newest_fork, .. } if newest_fork <= catalog.pools.teams.adopted => {
             view.forks.values().map(|fork| fork.base).fold(sent, Epoch::min)
@@ -43,7 +44,7 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
         _ => Epoch(0),
     };
     for lane in lanes.iter_mut() {
-        let Backlogs { all, owned } = lane.circuit.backlogs.get_mut();
+        let Backlogs { all, owned, .. } = lane.circuit.backlogs.get_mut();
         let Some(backlog) = all.iter_mut().find(|backlog| backlog.id == id) else { continue };
         if after < backlog.sent {
             return BacklogReply::Sent;
@@ -66,6 +67,10 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
             let following = if is_whole { Following { unwanted_snapshot: Epoch(0), ..following } } else { following };
             Reader::open(lanes, id, epoch, following, after).page(upto, from, until, bytes_max)
         }
+        BacklogQuestion::Doubts { upto, .. } if lanes[0].owned[HOME.index()] => {
+            Gaps::open(lanes[0].state.tables(node_of_gaps(id), epoch)).doubts(after, upto).map(BacklogReply::Doubts)
+        }
+        BacklogQuestion::Doubts { .. } => Some(BacklogReply::Doubts(Vec::new())),
     };
     reply.unwrap_or(BacklogReply::Sent)
 }

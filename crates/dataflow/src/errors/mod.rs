@@ -36,7 +36,7 @@ use crate::ledger::{HOME, decode, encode};
 const TEXT_BYTES_MAX: usize = 128;
 
 /// A node, and one of its outputs or all.
-type Origin = (NodeId, Option<u32>);
+pub type Origin = (NodeId, Option<u32>);
 
 /// What errors that differ only in their values have in common.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

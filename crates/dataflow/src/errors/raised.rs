@@ -48,6 +48,13 @@ impl Raised {
         self.of_batches.iter().copied()
     }
 
+    /// The net count of each origin's errors.
+    pub fn counts(&self) -> BTreeMap<Origin, i128> {
+        let mut counts = BTreeMap::new();
+        self.tallies.iter().for_each(|(place, tally)| *counts.entry(place.origin).or_default() += tally.count);
+        counts
+    }
+
     /// Sends a record for each kind of error that has not cancelled.
     pub fn send(self, circuit: &Circuit, outbox: &mut Outbox) {
         for (Place { origin, input, code, call }, tally) in self.tallies.iter().filter(|(_, tally)| !tally.is_empty()) {

@@ -13,6 +13,7 @@ use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
+use crate::backlog::Doubts;
 use crate::blame::Account;
 use crate::errors::Raised;
 use crate::unfinished::queue::Queue;
@@ -72,6 +73,7 @@ pub struct Flight {
     /// The CPU time that it has taken.
     pub account: Account,
     pub(super) raised: Raised,
+    pub(super) doubts: Doubts,
     /// The vertices that were pushed to and not yet flushed.
     pub(super) unflushed: BTreeSet<usize>,
     /// Records wait here, by the stage that receives them, until the stage before it has run.

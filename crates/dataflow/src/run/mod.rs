@@ -8,6 +8,7 @@ mod waiting;
 
 use std::time::Instant;
 
+use arrow::array::ArrayRef;
 use bytes::Bytes;
 use freshet_limits::interruption_point;
 use freshet_operators::{
@@ -23,6 +24,7 @@ use freshet_state::State;
 
 pub use self::flight::Flight;
 pub use self::limits::Room;
+use crate::backlog;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role, is_new_minute};
 use crate::clock;
@@ -81,13 +83,14 @@ impl<'a> Run<'a> {
         history: &mut History,
     ) -> Result<(), Stop> {
         let (circuit, epoch) = (self.circuit, self.flight.epoch);
-        let (mut runs, mut errors) = (Vec::new(), Vec::new());
+        let (mut runs, mut errors, mut doubts) = (Vec::new(), Vec::new(), Vec::new());
         for mut payload in payloads.iter().map(|payload| &payload[..]) {
             while !payload.is_empty() {
                 let (node, records) = Records::take(&mut payload)?;
                 match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].stage == stage) {
                     Some(vertex) => runs.push((vertex, Some(records))),
                     None if node == ledger::NODE => self.read_records(records, &mut errors)?,
+                    None if node == backlog::DOUBTS_NODE => self.read_records(records, &mut doubts)?,
                     None if node == unfinished::node(epoch) => self.flight.is_behind = true,
                     None => return Err(Stop::Malformed(format!("stage {stage} has no {node:?}"))),
                 }
@@ -172,6 +175,7 @@ impl<'a> Run<'a> {
         if stage == circuit.depth() {
             // Only sinks and tables run in this stage, and they raise no errors.
             Ledger::open(state, epoch).close_step(circuit, self.flight, &errors)?;
+            circuit.backlogs.borrow().keep_doubts(state, (epoch, self.flight.time), &doubts)?;
             if self.flight.is_ending() {
                 let Flight { time, births, table_rows, has_earlier_steps, .. } = &*self.flight;
                 let table_rows = if *has_earlier_steps { &[] } else { &table_rows[..] };
@@ -181,7 +185,18 @@ impl<'a> Run<'a> {
         }
         self.check_batches()?;
         let raised = std::mem::take(&mut self.flight.raised);
+        let doubts = std::mem::take(&mut self.flight.doubts);
         if !raised.is_empty() {
+            let doubts = doubts.finish(circuit, circuit.backlogs.borrow().ways(circuit), &raised);
+            if !doubts.is_empty() {
+                self.flight.send(
+                    self.layout,
+                    (backlog::DOUBTS_NODE, Placement::BY_HASH),
+                    None,
+                    circuit.depth(),
+                    |outbox| doubts.iter().for_each(|doubt| outbox.send(ledger::HOME, &[&ledger::encode(doubt)])),
+                );
+            }
             self.flight.send(self.layout, (ledger::NODE, Placement::BY_HASH), None, circuit.depth(), |outbox| {
                 raised.send(circuit, outbox)
             });
@@ -435,6 +450,19 @@ impl<'r, 'a> Emitter<'r, 'a> {
 impl Errors for Emitter<'_, '_> {
     fn error(&mut self, output: Option<u32>, error: &Error, count: i64) {
         self.run.flight.raised.by(self.run.circuit.vertices[self.vertex].node, None).error(output, error, count);
+    }
+
+    fn error_in_row(&mut self, output: Option<u32>, error: &Error, count: i64, row: &dyn Fn(usize) -> ArrayRef) {
+        self.error(output, error, count);
+        let (circuit, backlogs) = (self.run.circuit, self.run.circuit.backlogs.borrow());
+        if !backlogs.is_empty() && *error != Error::OF_BATCH {
+            self.run.flight.doubts.note(
+                backlogs.ways(circuit),
+                (circuit.vertices[self.vertex].node, output),
+                count,
+                row,
+            );
+        }
     }
 }
 

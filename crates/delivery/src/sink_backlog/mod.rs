@@ -3,6 +3,7 @@
 //! Only twin A is read. It may yet stop a view as of its own checkpoint, which would take back what twin B has saved since.
 
 mod route;
+mod sieve;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,7 +25,8 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use self::route::{Holder, Hop, Leg, Route};
-pub use self::tally::Tally;
+use self::sieve::Sieve;
+pub use self::tally::{Crossing, Missing};
 
 /// Of all workers together. A worker computes no epoch while it makes its part, which takes a few milliseconds.
 const PAGE_BYTES: u64 = 512 << 10;
@@ -67,6 +69,11 @@ pub struct Span {
 }
 
 impl Span {
+    /// That of a gap and of the epoch which has ended it.
+    pub fn of(gap: Gap) -> Span {
+        Span { after: gap.before(), upto: gap.end.expect("it has ended") }
+    }
+
     /// The least span around it that neither begins nor ends in one of these gaps.
     fn widened(mut self, gaps: &[Gap]) -> Span {
         while let Some(gap) = gaps.iter().find(|gap| gap.contains(self.upto)) {
@@ -101,6 +108,14 @@ impl Outstanding {
         let ready = self.ready.filter(|ready| first <= *ready)?;
         let upto = Epoch(first.0 + epochs - 1).min(ready);
         Some(Span { after: Epoch(first.0 - 1), upto }.widened(&self.survey.gaps))
+    }
+
+    /// From the newest epoch up to this one that is in no gap, to the next such epoch if that is ready.
+    pub fn around(&self, epoch: Epoch) -> Span {
+        match self.ready.filter(|ready| epoch <= *ready) {
+            Some(_) => Span { after: epoch, upto: epoch }.widened(&self.survey.gaps),
+            None => Span { after: last_outside(&self.survey.gaps, epoch), upto: epoch },
+        }
     }
 
     /// Lets no later epoch than this one be ready.
@@ -239,7 +254,29 @@ impl Backlogs {
             whole: VecDeque::new(),
             paged: None,
             page_vnodes: PAGE_GROWTH_MAX,
+            sieve: None,
         }
+    }
+
+    /// Begins to read the events that are certain in an error that has ended. They add up to its net change, and each
+    /// piece's span reaches from the beginning of the gap to the epoch of its events. `None` if they are not known.
+    pub async fn read_certain<'a>(
+        &'a self,
+        view: usize,
+        outstanding: &'a Outstanding,
+        gap: Gap,
+    ) -> Result<Option<BacklogReader<'a>>, BacklogError> {
+        let (span @ Span { after, upto }, mut doubts) = (Span::of(gap), Vec::new());
+        let reader = self.read(view, outstanding, span).through_gaps();
+        let leg = reader.legs.iter().find(|leg| leg.upto >= upto).expect("the gap is on the route");
+        for reply in self.ask(&leg.team, reader.view.backlog, upto, BacklogQuestion::Doubts { after, upto }).await? {
+            let BacklogReply::Doubts(part) = reply else { unreachable!("doubts were asked for") };
+            doubts.extend(part);
+        }
+        Ok(sieve::explain(&doubts, gap).then(|| {
+            let sieve = Sieve::new(reader.view, gap, doubts, reader.repartitions.contains(&upto));
+            BacklogReader { sieve: Some(sieve), ..reader }
+        }))
     }
 
     async fn ask(
@@ -286,10 +323,9 @@ fn layout_of(view: &SinkView) -> RowLayout {
     RowLayout::new(&Vec::from_iter(view.columns.iter().map(|column| column.ty)))
 }
 
-/// It appends a row's key, or all of the row if the view has none.
-fn key_writer(view: &SinkView) -> impl Fn(&[u8], &mut Vec<u8>) {
-    let layout = layout_of(view);
-    move |row, key| match &view.key {
+/// Appends a row's key, or all of the row if the view has none.
+fn write_key(view: &SinkView, layout: &RowLayout, row: &[u8], key: &mut Vec<u8>) {
+    match &view.key {
         Some(columns) => layout.write_key(row, columns, key),
         None => key.extend_from_slice(row),
     }
@@ -330,6 +366,7 @@ pub struct BacklogReader<'a> {
     paged: Option<(Span, Timestamp, Vnode)>,
     /// How many vnodes a page asks for. Each worker gives at least one, so this is what bounds a page of many workers.
     page_vnodes: u64,
+    sieve: Option<Sieve<'a>>,
 }
 
 impl BacklogReader<'_> {
@@ -339,13 +376,28 @@ impl BacklogReader<'_> {
         BacklogReader { is_merged: true, ..self }
     }
 
-    /// Has it give each epoch of an error too. Those lack the rows that failed, so they must not be sent.
-    #[must_use]
-    pub fn through_gaps(self) -> Self {
+    /// Has it give each epoch of an error too. Those have false rows, so they must not be sent as they are.
+    fn through_gaps(self) -> Self {
         BacklogReader { gaps: &[], ..self }
     }
 
     pub async fn next(&mut self) -> Result<Option<Piece>, BacklogError> {
+        loop {
+            if let Some(piece) = self.sieve.as_mut().and_then(|sieve| sieve.passed.pop_front()) {
+                return Ok(Some(piece));
+            }
+            match (self.next_unsifted().await?, &mut self.sieve) {
+                (piece, None) => return Ok(piece),
+                (Some(piece), Some(sieve)) => sieve.take(&piece),
+                (None, Some(sieve)) => {
+                    sieve.finish();
+                    return Ok(sieve.passed.pop_front());
+                }
+            }
+        }
+    }
+
+    async fn next_unsifted(&mut self) -> Result<Option<Piece>, BacklogError> {
         loop {
             if let Some(piece) = self.whole.pop_front() {
                 return Ok(Some(piece));
@@ -418,7 +470,7 @@ impl BacklogReader<'_> {
 
     /// Reads all of a span, files each row under the vnode of its key's plain hash, and keeps as many vnodes as fit.
     async fn regroup(&mut self, span: Span, time: Timestamp, from: Vnode) -> Result<(), BacklogError> {
-        let write_key = key_writer(self.view);
+        let layout = layout_of(self.view);
         let (mut kept, mut bytes, mut key) = (BTreeMap::<Vnode, Changes>::new(), 0, Vec::new());
         let added = Span { after: self.hop.map_or(span.after, |hop| hop.taken_back.after), ..span };
         let (mut unread, mut until) = (vec![(self.team, added, 1, Vnode(0))], None);
@@ -428,7 +480,7 @@ impl BacklogReader<'_> {
             unread.extend(page.next.map(|next| (team, span, sign, next)));
             for (row, count) in page.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
                 key.clear();
-                write_key(row, &mut key);
+                write_key(self.view, &layout, row, &mut key);
                 let vnode = vnode_of(&key);
                 if from <= vnode && until.is_none_or(|until| vnode < until) {
                     kept.entry(vnode).or_default().push(row, count.wrapping_mul(sign));

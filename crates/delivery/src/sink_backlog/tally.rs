@@ -1,67 +1,75 @@
-//! Counts the events in a backlog, to tell whether netting some epochs would leave any out.
+//! Tells what a sink of events can send of an error, and whether that leaves any event out.
 
 use std::collections::BTreeMap;
 
+use freshet_protocol::backlog::Gap;
 use freshet_rows::Changes;
 
-use super::{BacklogError, BacklogReader, key_writer};
+use super::{BacklogError, BacklogReader, Backlogs, Outstanding, Span, layout_of, write_key};
 
-/// One written row changes no more rows than this: it leaves one group, and enters another. Others never count as undone.
-const FIRST_ROWS_MAX: usize = 4;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Tally {
-    pub events: u128,
-    /// The events that are inserts or updates.
-    pub new_rows: u128,
-    pub inserts: u128,
-    /// The new rows that came with the first epoch and went with the last, or went with the first and are back with the last.
-    pub undone_rows: u128,
-    /// Those of them whose keys came and went with them.
-    pub undone_inserts: u128,
+/// How a sink gets across the epochs of one error.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Crossing {
+    /// Whether it can [send the certain events](Backlogs::read_certain). Otherwise it has only the net change.
+    pub knows_certain_events: bool,
+    pub missing: Missing,
 }
 
-/// What one epoch does to one key. Only a view without a key has several copies, and those are equal.
-#[derive(Default)]
-struct Change<'a> {
-    went: (&'a [u8], u128),
-    came: (&'a [u8], u128),
+/// The events that it does not send.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Missing {
+    Nothing,
+    OfFailedRows,
+    PerhapsOfSoundRows,
+}
+
+impl Backlogs {
+    /// Reads an error that has ended. If `only_inserts` is set, no other event counts.
+    pub async fn examine(
+        &self,
+        view: usize,
+        outstanding: &Outstanding,
+        gap: Gap,
+        only_inserts: bool,
+    ) -> Result<Crossing, BacklogError> {
+        let read = || self.read(view, outstanding, Span::of(gap));
+        let each = read().through_gaps().count_events(only_inserts).await?;
+        let missing = |sent, may_be_sound| match (sent == each, may_be_sound) {
+            (true, _) => Missing::Nothing,
+            (false, false) => Missing::OfFailedRows,
+            (false, true) => Missing::PerhapsOfSoundRows,
+        };
+        if let Some(mut certain) = self.read_certain(view, outstanding, gap).await? {
+            let sent = certain.count_events(only_inserts).await?;
+            if let Some(sieve) = certain.sieve.filter(|sieve| !sieve.has_overflowed) {
+                return Ok(Crossing {
+                    knows_certain_events: true,
+                    missing: missing(sent, sieve.has_netted_sound_rows),
+                });
+            }
+        }
+        Ok(Crossing { knows_certain_events: false, missing: missing(read().count_events(only_inserts).await?, true) })
+    }
 }
 
 impl BacklogReader<'_> {
-    /// Reads all of its epochs.
-    pub async fn tally(mut self) -> Result<Tally, BacklogError> {
-        let (mut tally, first, last) = (Tally::default(), self.unread.after.next(), self.upto);
-        let write_key = key_writer(self.view);
-        // For each row of the first epoch and whether it came: its copies, and how many of those were no updates.
-        let mut of_first = BTreeMap::<(Vec<u8>, bool), (u128, u128)>::new();
-        while let Some(piece) = self.next().await? {
-            let mut by_key = BTreeMap::<Vec<u8>, Change>::new();
+    /// Reads all of its epochs, unless its sieve overflows.
+    async fn count_events(&mut self, only_inserts: bool) -> Result<u128, BacklogError> {
+        let (mut events, layout) = (0, layout_of(self.view));
+        while self.sieve.as_ref().is_none_or(|sieve| !sieve.has_overflowed)
+            && let Some(piece) = self.next().await?
+        {
+            // The copies that went and came. Only a view without a key has several.
+            let mut by_key = BTreeMap::<Vec<u8>, [u128; 2]>::new();
             for (row, count) in piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
                 let mut key = Vec::new();
-                write_key(row, &mut key);
-                let change = by_key.entry(key).or_default();
-                let side = if count < 0 { &mut change.went } else { &mut change.came };
-                *side = (row, side.1 + u128::from(count.unsigned_abs()));
+                write_key(self.view, &layout, row, &mut key);
+                by_key.entry(key).or_default()[usize::from(count > 0)] += u128::from(count.unsigned_abs());
             }
-            for Change { went: (old, went), came: (new, came) } in by_key.into_values() {
-                let (inserts, deletes) = (came.saturating_sub(went), went.saturating_sub(came));
-                tally.events += went.max(came);
-                tally.new_rows += came;
-                tally.inserts += inserts;
-                let sides = [(old, false, went, deletes), (new, true, came, inserts)];
-                for (row, has_come, copies, keys) in sides.into_iter().filter(|(_, _, copies, _)| *copies > 0) {
-                    if piece.span.upto == first && of_first.len() < FIRST_ROWS_MAX {
-                        of_first.insert((row.to_vec(), has_come), (copies, keys));
-                    } else if piece.span.upto == last
-                        && let Some((first_copies, first_keys)) = of_first.remove(&(row.to_vec(), !has_come))
-                    {
-                        tally.undone_rows += copies.min(first_copies);
-                        tally.undone_inserts += keys.min(first_keys);
-                    }
-                }
-            }
+            let of_key =
+                |[went, came]: [u128; 2]| if only_inserts { came.saturating_sub(went) } else { came.max(went) };
+            events += by_key.into_values().map(of_key).sum::<u128>();
         }
-        Ok(tally)
+        Ok(events)
     }
 }

@@ -31,6 +31,7 @@ mod requests;
 mod runaways;
 mod s3;
 mod sink_destinations;
+mod sink_errors;
 mod sink_gaps;
 mod sinks;
 mod spilling;

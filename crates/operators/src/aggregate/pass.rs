@@ -143,9 +143,8 @@ impl<'a> Pass<'a> {
         let mut rest = &mut weights.of_row[..];
         for Part { chunk, matcher, rows } in self.parts {
             let passing = matcher.and_then(|matcher| matcher.passing(test)).unwrap_or_else(|| {
-                let column = chunk.column(test);
-                column.report_failures(rows, chunk.counts(), self.output, errors);
-                column.rows_with(true).into()
+                chunk.report_failures(test, rows, self.output, errors);
+                chunk.column(test).rows_with(true).into()
             });
             let own = rest.split_off_mut(..rows.len()).expect("a weight for each row");
             keep_marked(own, (rows.len() < chunk.len()).then_some(rows), &passing);
@@ -160,7 +159,7 @@ impl<'a> Pass<'a> {
                 (chunk.column(term), weights.split_off(..rows.len()).expect("a weight for each row"));
             if column.fails() {
                 let taken = rows.iter().zip(weights).filter(|(_, weight)| **weight != 0).map(|(row, _)| *row);
-                column.report_failures(&taken.collect::<Vec<_>>(), chunk.counts(), self.output, errors);
+                chunk.report_failures(term, &taken.collect::<Vec<_>>(), self.output, errors);
             }
         }
     }

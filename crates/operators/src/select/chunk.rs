@@ -9,10 +9,12 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
 use arrow::datatypes::UInt32Type;
 use freshet_rows::Batch;
+use freshet_scalar::RowFailure;
 
 use super::gather::{bitmap_of_comparison, bounds, gather};
 use super::terms::{Arrays, Compiled, CompiledTerms, Split};
 use super::{Coding, Column, Dictionary, Evaluated, Memo, Term};
+use crate::Errors;
 use crate::aggregate::Groups;
 
 /// A term over more dictionaries than this is evaluated for each row.
@@ -30,6 +32,8 @@ struct Source<'a> {
 pub struct Chunk<'a> {
     terms: &'a CompiledTerms,
     sources: Rc<[Source<'a>]>,
+    /// The position of each source in the node's input.
+    read: &'a [usize],
     /// The columns that follow those of the terms.
     pub(super) concerns: &'a [ArrayRef],
     /// The rows of the sources that it has, unless it has all.
@@ -43,9 +47,9 @@ pub struct Chunk<'a> {
 }
 
 impl<'a> Chunk<'a> {
-    /// The terms read the first `width` columns of the batch.
-    pub(super) fn new(batch: &'a Batch, width: usize, terms: &'a CompiledTerms) -> Self {
-        let (inputs, concerns) = batch.columns.split_at(width);
+    /// The terms read the first columns of the batch, which are these of the node's input.
+    pub(super) fn new(batch: &'a Batch, read: &'a [usize], terms: &'a CompiledTerms) -> Self {
+        let (inputs, concerns) = batch.columns.split_at(read.len());
         let source = |input: &'a ArrayRef| match input.as_dictionary_opt::<UInt32Type>() {
             Some(encoded) => Source { values: encoded.values(), positions: Some(encoded.keys().values()) },
             None => Source { values: input, positions: None },
@@ -53,7 +57,7 @@ impl<'a> Chunk<'a> {
         let (sources, columns) =
             (inputs.iter().map(source).collect(), terms.terms.iter().map(|_| OnceCell::new()).collect());
         let (rows, count_bounds, combinations) = Default::default();
-        Self { terms, sources, concerns, rows, counts: batch.counts.clone(), count_bounds, columns, combinations }
+        Self { terms, sources, read, concerns, rows, counts: batch.counts.clone(), count_bounds, columns, combinations }
     }
 
     /// Some rows of a whole chunk, for which nothing is computed yet. They concern all who read them.
@@ -61,7 +65,17 @@ impl<'a> Chunk<'a> {
         let counts = rows.iter().map(|row| self.counts[*row as usize]).collect();
         let (sources, columns) = (self.sources.clone(), self.columns.iter().map(|_| OnceCell::new()).collect());
         let (rows, (concerns, count_bounds, combinations)) = (Some(rows.to_vec().into()), Default::default());
-        Self { terms: self.terms, sources, concerns, rows, counts, count_bounds, columns, combinations }
+        Self {
+            terms: self.terms,
+            sources,
+            read: self.read,
+            concerns,
+            rows,
+            counts,
+            count_bounds,
+            columns,
+            combinations,
+        }
     }
 
     #[must_use]
@@ -92,6 +106,24 @@ impl<'a> Chunk<'a> {
     #[inline]
     pub fn column(&self, term: Term) -> &Column {
         self.columns[term.0].get_or_init(|| Box::new(self.evaluate(&self.terms.terms[term.0])))
+    }
+
+    /// Reports the errors that a term has in these rows.
+    pub fn report_failures(&self, term: Term, rows: &[u32], output: u32, errors: &mut dyn Errors) {
+        let column = self.column(term);
+        if column.fails() {
+            rows.iter().filter_map(|row| column.failure(*row)).for_each(|failure| self.report(failure, output, errors));
+        }
+    }
+
+    pub(super) fn report(&self, failure: &RowFailure, output: u32, errors: &mut dyn Errors) {
+        let row = self.rows.as_ref().map_or(failure.row, |rows| rows[failure.row] as usize);
+        let value = |column: usize| {
+            let source = self.read.iter().position(|read| *read == column).expect("the output is made of it");
+            let Source { values, positions } = self.sources[source];
+            values.slice(positions.map_or(row, |positions| positions[row] as usize), 1)
+        };
+        errors.error_in_row(Some(output), &failure.error, self.counts[failure.row], &value);
     }
 
     /// The code of each of a column's [values](Column::values) in the term's [dictionary](Chunk::dictionary).

@@ -13,7 +13,6 @@ use freshet_scalar::RowFailure;
 
 use super::dictionary::Coding;
 use super::gather::{bitmap_of_positions, gather};
-use crate::Errors;
 use crate::aggregate::{Addends, Summand};
 
 /// The results of one evaluation of a term: for the rows of a chunk, or for the values of a dictionary. In the second case
@@ -166,14 +165,6 @@ impl Column {
     #[inline]
     pub fn fails(&self) -> bool {
         !self.values.failures.is_empty()
-    }
-
-    pub fn report_failures(&self, rows: &[u32], counts: &[i64], output: u32, errors: &mut dyn Errors) {
-        if self.fails() {
-            for failure in rows.iter().filter_map(|row| self.failure(*row)) {
-                errors.error(Some(output), &failure.error, counts[failure.row]);
-            }
-        }
     }
 
     pub(super) fn failure(&self, row: u32) -> Option<&RowFailure> {

@@ -258,8 +258,7 @@ impl<'a> Matcher<'a> {
         }
         rows.retain(|row| {
             let Some(failure) = conjuncts.iter().find_map(|conjunct| conjunct.failure(*row)) else { return true };
-            let count = self.chunk.counts()[failure.row];
-            members.iter().for_each(|member| errors.error(Some(*member), &failure.error, count));
+            members.iter().for_each(|member| self.chunk.report(failure, *member, errors));
             false
         });
     }

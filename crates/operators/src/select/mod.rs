@@ -65,7 +65,7 @@ impl Select {
 fn project(terms: &[Term], chunk: &Chunk, rows: &[u32], output: u32, out: &mut dyn Emit) -> Result<(), OverBudget> {
     out.work(&[output])?;
     let columns = terms.iter().map(|term| chunk.column(*term));
-    columns.clone().for_each(|column| column.report_failures(rows, chunk.counts(), output, out));
+    terms.iter().for_each(|term| chunk.report_failures(*term, rows, output, out));
     let batch = if rows.len() == chunk.len() {
         Batch::new(columns.map(|column| column.array().clone()).collect(), chunk.counts().clone())
     } else {

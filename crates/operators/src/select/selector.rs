@@ -126,7 +126,7 @@ impl Selector {
 
     /// Of what [`Selector::take`] gave.
     pub fn chunk<'a>(&'a self, batch: &'a Batch) -> Chunk<'a> {
-        Chunk::new(batch, self.width, &self.terms)
+        Chunk::new(batch, &self.read[..self.width], &self.terms)
     }
 
     /// As [`Filters::prepare_classes`].

@@ -1,12 +1,14 @@
 //! Keeps a sink of events from netting epochs in silence.
 //!
-//! Invariant: before such a sink sends the net change of a gap, either that has been found to have all the gap's events, or
+//! Invariant: before such a sink sends anything of a gap, either it has been found to leave none of the gap's events out, or
 //! the catalog names the gap. A stop ends with a statement, which tells the sink to go on, unless another pool may have
-//! shown its epochs. An error ends by itself, so if events would go unsent, the sink waits for `ALTER SINK .. RESUME`. Only
-//! those that are known to be the bad row's own are excepted.
+//! shown its epochs. An error ends by itself, so if a sound row's events may be missing, the sink sends those that are
+//! certain, and then waits for `ALTER SINK .. RESUME`.
 
-use anyhow::{Context, Result};
-use freshet_delivery::sink_backlog::{Outstanding, Span};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use freshet_delivery::sink_backlog::{Missing, Outstanding, Span};
 use freshet_gateway::Planner;
 use freshet_plan::{Catalog, Netting, SinkStart};
 use freshet_protocol::Epoch;
@@ -14,10 +16,32 @@ use freshet_protocol::backlog::{Gap, GapCause};
 
 use super::Runner;
 
+/// What is known of the gaps that have yet to be sent.
+#[derive(Default)]
+pub(super) struct Judged {
+    /// All that end by this epoch have been judged.
+    upto: Epoch,
+    /// The view and the first epoch of each error whose certain events are known.
+    certain: BTreeSet<(usize, Epoch)>,
+}
+
+impl Judged {
+    /// The errors of a view within a span whose certain events are to be sent, in order.
+    pub(super) fn certain_in(&self, outstanding: &Outstanding, view: usize, span: Span) -> Vec<Gap> {
+        let gaps = outstanding.gaps().filter(|(of, gap)| *of == view && self.certain.contains(&(view, gap.start)));
+        gaps.map(|(_, gap)| gap).filter(|gap| span.after < gap.start && gap.start <= span.upto).collect()
+    }
+}
+
+/// A sink sends no epoch after `last` until it is told to.
+pub(super) struct Hold {
+    pub last: Epoch,
+    pub reason: String,
+}
+
 impl Runner<'_> {
-    /// Names the gaps that are ready to be sent, and holds the sink before one if it must. It then gives the reason.
-    /// `judged` remembers up to where that has been done.
-    pub(super) async fn name_gaps(&self, outstanding: &mut Outstanding, judged: &mut Epoch) -> Result<Option<String>> {
+    /// Names the gaps that are ready to be sent, and tells whether the sink must wait at one.
+    pub(super) async fn name_gaps(&self, outstanding: &Outstanding, judged: &mut Judged) -> Result<Option<Hold>> {
         let (gateway, run) = (&self.target.context.gateway, self.target.run);
         let Some(ready) = outstanding.ready.filter(|_| !self.target.sink.settings.is_keyed()) else { return Ok(None) };
         // The first rows that a view has are its snapshot, whether that is sent or not.
@@ -29,9 +53,16 @@ impl Runner<'_> {
         if gaps.is_empty() {
             return Ok(None);
         }
-        let mut nettings = Vec::new();
-        for (view, gap) in gaps.into_iter().filter(|(_, gap)| gap.end > Some(*judged)) {
-            nettings.extend(self.judge(outstanding, view, gap).await?);
+        let (mut nettings, position) = (Vec::new(), self.target.known().position);
+        judged.certain.retain(|(_, start)| *start > position.sent);
+        for (view, gap) in gaps.into_iter().filter(|(_, gap)| gap.end > Some(judged.upto)) {
+            nettings.extend(self.judge(outstanding, view, gap, &mut judged.certain).await?);
+            // With several views, it may have come there by the events of another.
+            let is_begun = gap.contains(position.epoch) && self.target.sink.views.len() == 1;
+            ensure!(
+                !is_begun || gap.start <= position.sent || judged.certain.contains(&(view, gap.start)),
+                "it has sent a part of an error's events, and the rest is lost. Send ALTER SINK .. RESUME FROM NOW"
+            );
         }
         if !nettings.is_empty() {
             let name = move |catalog: &mut Catalog| {
@@ -40,19 +71,27 @@ impl Runner<'_> {
             };
             gateway.change_catalog(Planner::Own, name).await?;
         }
-        *judged = ready;
+        judged.upto = judged.upto.max(ready);
         let newest = gateway.delivery.catalogs().newest().await?;
         let sink = newest.catalog.sinks.of_run(run).context("it has been halted or dropped")?;
-        let holding = sink.nettings.named.iter().filter(|netting| netting.holds_sink);
-        let Some(first) = holding.map(|netting| netting.first).min() else { return Ok(None) };
-        outstanding.end_by(Epoch(first.0 - 1));
-        let gaps = sink.nettings.describe(|epoch| gateway.uplink.public(epoch));
-        Ok(Some(format!("{gaps}, so events may be missing. ALTER SINK .. RESUME sends the net change of those epochs")))
+        Ok(sink.nettings.held_after().map(|last| {
+            let gaps = sink.nettings.describe(|epoch| gateway.uplink.public(epoch));
+            let reason =
+                format!("{gaps}, so events may be missing. ALTER SINK .. RESUME sends the net change of those epochs");
+            Hold { last, reason }
+        }))
     }
 
-    /// `None` if the net change of this gap, which has ended, lacks no event.
-    async fn judge(&self, outstanding: &Outstanding, view: usize, gap: Gap) -> Result<Option<Netting>> {
-        let span = Span { after: gap.before(), upto: gap.end.expect("it has ended") };
+    /// `None` if the sink leaves out no event of this gap, which has ended.
+    async fn judge(
+        &self,
+        outstanding: &Outstanding,
+        view: usize,
+        gap: Gap,
+        certain: &mut BTreeSet<(usize, Epoch)>,
+    ) -> Result<Option<Netting>> {
+        let last = Epoch(Span::of(gap).upto.0 - 1);
+        let mut certain_upto = gap.before();
         let holds_sink = match gap.cause {
             GapCause::Incomplete | GapCause::Stop => {
                 let newest = self.target.context.gateway.delivery.catalogs().newest().await?;
@@ -61,19 +100,21 @@ impl Runner<'_> {
             }
             GapCause::Mixed => true,
             GapCause::Error | GapCause::BadRow => {
-                let net = self.backlogs.read(view, outstanding, span).tally().await?;
-                let each = self.backlogs.read(view, outstanding, span).through_gaps().tally().await?;
-                let knows_bad_row = gap.cause == GapCause::BadRow;
-                match self.target.sink.settings.only_inserts {
-                    true if each.inserts == net.inserts => return Ok(None),
-                    true => !knows_bad_row || each.inserts - each.undone_inserts != net.inserts,
-                    false if each.events == net.events => return Ok(None),
-                    false => !knows_bad_row || each.new_rows - each.undone_rows != net.new_rows,
+                let crossing =
+                    self.backlogs.examine(view, outstanding, gap, self.target.sink.settings.only_inserts).await?;
+                if crossing.knows_certain_events {
+                    certain.insert((view, gap.start));
+                    certain_upto = last;
+                }
+                match crossing.missing {
+                    Missing::Nothing => return Ok(None),
+                    Missing::OfFailedRows => false,
+                    Missing::PerhapsOfSoundRows => true,
                 }
             }
         };
-        let (view, last) = (self.target.sink.views[view].name.clone(), Epoch(span.upto.0 - 1));
-        Ok(Some(Netting { view, first: gap.start, last, cause: gap.cause, holds_sink }))
+        let view = self.target.sink.views[view].name.clone();
+        Ok(Some(Netting { view, first: gap.start, last, cause: gap.cause, holds_sink, certain_upto }))
     }
 
     /// Why the sink waits, if it does so at a gap that has not ended.

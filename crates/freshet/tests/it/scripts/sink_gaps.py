@@ -182,17 +182,10 @@ def error_drops_other_keys_alerts():
         epochs = []
         for statement in ["INSERT INTO t VALUES (0, 0)", "INSERT INTO t VALUES (3, 1), (4, 1)", "DELETE FROM t WHERE id = 3", "DELETE FROM t WHERE id = 0"]:
             epochs.append(cluster.sql(statement)[1]["epoch"])
-        cluster.run("ALTER SINK s RESUME; ALTER SINK adds RESUME")
-        for is_restarted in (False, True):
-            if is_restarted:
-                cluster.restart("g1")
-                assert cluster.settles(60)
-            for sink in ("s", "adds"):
-                comes_to(cluster, sink, "waiting", "events may be missing")
-                equal(named_epochs(cluster, sink), [("alerts", epochs[0], epochs[-1] - 1)])
-        equal(taken(scene.receiver, "adds"), [(None, (1, 1)), (None, (2, 1))])
         send(cluster, "ALTER SINK s RESUME; ALTER SINK adds RESUME")
-        equal(taken(scene.receiver, "adds"), [(None, (4, 1))])
+        equal([named_epochs(cluster, sink) for sink in ("s", "adds")], [[], []])
+        equal(sorted(after for _, after in taken(scene.receiver, "adds")), [(1, 1), (2, 1), (3, 1), (4, 1)])
+        equal([it["data"]["epoch"] for it in dict(scene.receiver.accepted("s")).values()][-3:], [epochs[1], epochs[1], epochs[2]])
         scene.judge()
 
 
@@ -205,7 +198,7 @@ def mended_row_holds_sink():
 
 
 def sound_row_with_null_counts_as_failed():
-    """Each sink would lose the event of a sound row that changes in the very epochs in which an error begins and ends."""
+    """Each sink must send the events of a sound row that changes in the very epochs in which an error begins and ends."""
     cases = {
         "noted": ("SELECT id, note FROM {t} WHERE 12 / n > 1", "INSERT INTO {t} VALUES (1, 0, 1), (2, 1, NULL)", "DELETE FROM {t} WHERE id < 9"),
         "divided": ("SELECT id, 12 / n FROM {t}", "INSERT INTO {t} VALUES (1, 0), (2, NULL)", "DELETE FROM {t} WHERE id < 9"),
@@ -219,11 +212,13 @@ def sound_row_with_null_counts_as_failed():
             cluster.run(f"CREATE MATERIALIZED VIEW of_{name} AS {query.format(t=name)}")
             cluster.run(f"CREATE SINK {name} FROM of_{name} WITH ({receiver.options(name)})")
         assert have_sent(cluster), show_sinks(cluster)
+        receiver.requests.clear()
         epochs = {name: [cluster.sql(text.format(t=name))[1]["epoch"] for text in writes] for name, (_, *writes) in cases.items()}
-        for name, (first, mended) in epochs.items():
-            comes_to(cluster, name, "waiting", "events may be missing")
-            equal(named_epochs(cluster, name), [(f"of_{name}", first, mended - 1)])
-        send(cluster, ";".join(f"ALTER SINK {name} RESUME" for name in cases))
+        send(cluster)
+        sound = {"noted": (2, None), "divided": (2, None), "absent": (9,), "joined": (2, None)}
+        for name, row in sound.items():
+            equal([it["data"]["epoch"] for it in dict(receiver.accepted(name)).values()], epochs[name])
+            equal(taken(receiver, name), [(row, None), (None, row)] if name == "absent" else [(None, row), (row, None)])
 
 
 def other_pools_alerts_hold_sink():
