@@ -157,21 +157,22 @@ async def crowd(cluster, traffic, rng):
     await sleep(5)
 
 
-# A fork holds no producer back, which is the known issue `flood_stops_forked_view`.
-@scenario(forks=False)
+@scenario()
 async def flood_on_new_leader(cluster, traffic, rng):
     """As `flood`, but only the leader crashes. Its successor finds the workers in the middle of their work."""
     await flood(cluster, traffic, rng, workers=[])
 
 
-@scenario(forks=False)
+@scenario()
 async def flood(cluster, traffic, rng, workers=("w1",)):
     """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up for good."""
     clients, record, numbers = traffic.clients, traffic.record, itertools.count()
     costly = "SELECT count(*) AS n, sum(spark) AS s, sum(length(md5(repeat(spark::TEXT, 8000)))) AS work FROM sparks"
     view = View("costly", costly, in_duckdb="SELECT count(*), sum(spark), sum(32) FROM sparks")
+    cheap = View("cheap", "SELECT count(*) AS n FROM sparks")
     await clients.create(view)
-    stream, calm = traffic.watch(view, transport="lines"), time.time() + 40
+    await clients.create(cheap)
+    streams, calm = [traffic.watch(it, transport="lines") for it in (cheap, view)], time.time() + 40
 
     async def produce(producer):
         await sleep(rng.uniform(0, 15))
@@ -198,11 +199,14 @@ async def flood(cluster, traffic, rng, workers=("w1",)):
     await cluster.crash(*workers, await leader(traffic))
     await producers
     batches = list(record.batches)
-    await traffic.reach(stream, max(batch.epoch for batch in batches))
-    for batch in batches:
-        seen = next(at for at, message in stream.messages if message["epoch"] >= batch.epoch)
-        # What the crash itself adds to a batch that was already acknowledged is no fault of admission.
-        if (ahead := (min(seen, crashed) if batch.acknowledged < crashed else seen) - batch.acknowledged) > 10:
-            record.breach("overload", f"epoch {batch.epoch} was acknowledged {ahead:.0f} s ahead of the results")
+    # A fork can't be told from a view that spins until it has finished some epochs, so it may be further behind.
+    is_forked = any("forking costly views off" in log.read_text() for log in cluster.folder.glob("c*.log"))
+    for stream, limit in zip(streams, [10, 60 if is_forked else 10]):
+        await traffic.reach(stream, max(batch.epoch for batch in batches))
+        for batch in batches:
+            seen = next(at for at, message in stream.messages if message["epoch"] >= batch.epoch)
+            # What the crash itself adds to a batch that was already acknowledged is no fault of admission.
+            if (ahead := (min(seen, crashed) if batch.acknowledged < crashed else seen) - batch.acknowledged) > limit:
+                record.breach("overload", f"epoch {batch.epoch} was acknowledged {ahead:.0f} s ahead of the results")
     if not record.counts["batches given up after 429"]:
         record.breach("overload", "nobody was refused")

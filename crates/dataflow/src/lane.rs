@@ -265,7 +265,8 @@ impl Lane {
         };
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
-        self.state.enter(flight.step);
+        let step = flight.step;
+        self.state.enter(step);
         let account = std::mem::take(&mut flight.account);
         self.probe.reset();
         let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room, &self.probe);
@@ -273,7 +274,7 @@ impl Lane {
         let outcome = match &self.limits {
             Some(limits) => {
                 let (outcome, account) =
-                    blame::supervise(limits, &self.probe, &self.circuit.wiring, epoch, account, work)?;
+                    blame::supervise(limits, &self.probe, &self.circuit.wiring, step, account, work)?;
                 run.flight.account = account;
                 outcome
             }

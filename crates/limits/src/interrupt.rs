@@ -20,6 +20,8 @@ thread_local! {
     static SUPERVISOR: RefCell<Option<Supervisor>> = const { RefCell::new(None) };
     /// The rows that [`note_stored_rows`] has counted, and the supervisor has not taken yet.
     static STORED_ROWS: Cell<usize> = const { Cell::new(0) };
+    /// The values that [`note_computed`] has counted, and the supervisor has not taken yet.
+    static COMPUTED: Cell<usize> = const { Cell::new(0) };
     /// The bytes that [`note_copied`] has counted since its last interruption point.
     static COPIED: Cell<usize> = const { Cell::new(0) };
 }
@@ -87,6 +89,17 @@ pub fn note_copied(bytes: usize) {
         COPIED.set(0);
         interruption_point();
     }
+}
+
+/// Tells the supervisor that a function has given its results for so many more rows.
+#[inline]
+pub fn note_computed(values: usize) {
+    COMPUTED.set(COMPUTED.get().saturating_add(values));
+}
+
+/// What [`note_computed`] has counted on this thread since the last call.
+pub fn take_computed() -> usize {
+    COMPUTED.take()
 }
 
 /// Tells the supervisor that the computation has read so many more stored rows, so that it can allow memory in

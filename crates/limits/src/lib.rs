@@ -13,6 +13,7 @@ mod runtime;
 pub use allocator::{CountingAllocator, adjust_held_bytes, held_bytes};
 pub use budget::{Budget, Claim, Exhausted, Owner};
 pub use interrupt::{
-    before_allocating, interruption_point, note_copied, note_stored_rows, supervise, take_stored_rows,
+    before_allocating, interruption_point, note_computed, note_copied, note_stored_rows, supervise, take_computed,
+    take_stored_rows,
 };
 pub use runtime::BackgroundRuntime;

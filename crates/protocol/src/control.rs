@@ -127,6 +127,9 @@ pub struct Vitals {
     pub pace: Pace,
     /// What its engine is working for, if no epoch has finished since the last heartbeat.
     pub occupation: Option<crate::stop::Occupation>,
+    /// How often it has got further in its input, in this generation. The pairs of a join that explodes do not count, nor
+    /// do the rows of an endless series, nor does anything within one call of a function.
+    pub advances: u64,
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
     pub cpu_quota: Option<CpuQuota>,

@@ -161,6 +161,8 @@ pub struct Inspection {
     pub suspect: Option<Suspect>,
     /// What it is working for right now.
     pub occupation: Option<crate::stop::Occupation>,
+    /// The running stage has dealt with more of the rows that it has read.
+    pub has_advanced: bool,
     /// The running stage will never return, or not in time, and this is what it would have ended with. The engine is
     /// lost, and only the end of the process frees its thread and its memory.
     pub lost: Option<Halt>,

@@ -5,7 +5,7 @@
 //!
 //! - The next catalog must *adopt* the fork, which gives it a plan of its own and routes its views to it. Only then does it
 //!   get workers. Under older catalogs it runs its parent's plan.
-//! - It runs on its parent's workers at a low priority, and never holds producers back.
+//! - It runs on its parent's workers at a low priority. It holds back only the producers of its own tables, while it advances.
 //! - It *skips* the epochs that are sealed while it is busy, and computes them as one with the next. Its views have no
 //!   meaning at a skipped epoch, and must never be shown at one.
 //! - It is merged like any other team, once it is cheap or all its views are stopped.

@@ -35,6 +35,8 @@ pub struct History {
     pub doomed: Option<(TeamId, ViewId)>,
     /// The same engine halts in its next stage, to have this view forked off.
     pub costly: Option<(TeamId, ViewId)>,
+    /// Each job of a fork's engine takes up to this much longer.
+    pub fork_job_cost: std::time::Duration,
     /// How many backups were finished and checked.
     pub backups: usize,
     /// Whether a backfill has read a bundle, and whether a gateway has heard of a rest.

@@ -162,6 +162,16 @@ pub fn run_with_changes_of_forked_views(seed: u64, workers: Option<usize>) -> Re
     simulate_teams(seed, workers, sql::change_forked_views)
 }
 
+/// Floods a view in a slow fork, on the real engine and without faults.
+pub fn run_with_flood(seed: u64) -> Result<(), String> {
+    /// With this seed an epoch takes a step for every few rows, so each row takes time.
+    const IN_TINY_STEPS: u64 = 0;
+    let mut dice = Dice::new(seed);
+    let workers = Some(dice.within(1..4));
+    let scenario = Scenario { faults: Vec::new(), threads_max: 1, ..Scenario::draw(&mut dice, workers) };
+    simulate_real_engine(IN_TINY_STEPS, scenario, dice, sql::flood_a_fork)
+}
+
 fn simulate_teams<T>(
     seed: u64,
     workers: Option<usize>,

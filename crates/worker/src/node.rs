@@ -380,13 +380,14 @@ impl Worker {
     }
 
     fn watch_engine(&mut self, now: Instant) {
-        let Inspection { suspect, occupation, lost } = self.compute.inspect();
+        let Inspection { suspect, occupation, has_advanced, lost } = self.compute.inspect();
         // What is found in a job of an earlier generation says nothing about this one.
         let is_current = self.job.as_ref().is_none_or(|(generation, _)| *generation == self.generation);
         let mut member = self.member.as_mut().filter(|_| is_current);
         self.vitals.occupation = occupation.filter(|_| member.is_some());
         if let Some(member) = &mut member {
             member.review_suspect(suspect);
+            member.pipeline.advances += u64::from(has_advanced && member.pipeline.has_input());
         }
         if let Some(halt) = lost.filter(|_| self.lost_since.is_none()) {
             tracing::error!(?halt, "an operator can't be interrupted, or has aborted; this worker must start afresh");
@@ -425,6 +426,7 @@ impl Worker {
             clock: Some(self.config.clock.now()),
             pace,
             occupation: self.vitals.occupation.take().filter(|_| is_in_same_epoch),
+            advances: self.member.as_ref().map_or(0, |member| member.pipeline.advances),
             frozen: frozen.max(self.compute.stopped_share()),
             cpu_quota: self.compute.cpu_quota(),
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),

@@ -101,6 +101,8 @@ pub struct Pipeline {
     /// an epoch in which a stopped view spins must not keep the earlier ones from finishing.
     last_onset: Epoch,
     later_barriers: LaterBarriers,
+    /// As [`freshet_protocol::control::Vitals::advances`].
+    pub advances: u64,
 }
 
 impl Pipeline {
@@ -120,6 +122,7 @@ impl Pipeline {
             is_frugal,
             last_onset,
             later_barriers: LaterBarriers::default(),
+            advances: 0,
         }
     }
 
@@ -129,6 +132,17 @@ impl Pipeline {
 
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
+    }
+
+    /// Whether the oldest open epoch has any.
+    pub fn has_input(&self) -> bool {
+        self.open.front().is_some_and(|open| !open.part.work.quiet)
+    }
+
+    /// A stage of this epoch has ended. Of the later rounds, only the engine can tell whether they lead anywhere.
+    fn note_stage(&mut self, epoch: Epoch) {
+        let Part { step, work } = &self.epoch(epoch).part;
+        self.advances += u64::from(step.round == 0 && !work.quiet);
     }
 
     /// The step at which the members have paused.
@@ -258,6 +272,7 @@ impl Pipeline {
         remaining: Remaining,
         exchange: &mut Exchange,
     ) {
+        self.note_stage(epoch);
         let barrier = if self.epoch(epoch).has_stepped { self.later_barriers.next() } else { Barrier { epoch, stage } };
         exchange.send(barrier.epoch, barrier.stage, payloads);
         let open = self.epoch(epoch);
@@ -267,6 +282,7 @@ impl Pipeline {
 
     /// A step has finished. If it was its epoch's last, this returns that epoch's time.
     pub fn finish_step(&mut self, epoch: Epoch, late_rows: u64, remaining: Remaining) -> Option<Timestamp> {
+        self.note_stage(epoch);
         let open = self.epoch(epoch);
         let (step, time) = (open.part.step, open.part.work.time);
         open.late_rows += late_rows;

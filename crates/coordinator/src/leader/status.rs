@@ -306,6 +306,9 @@ impl Leader {
         if let Some(refusal) = self.open_crews().find_map(|crew| self.store_refusal(crew)) {
             return Some(refusal);
         }
+        if let Some(fork) = self.sealer.awaited_fork() {
+            return Some(format!("compute: the fork {fork} is behind; add workers, or drop or replace its views"));
+        }
         let crew = self.strictest_crew(now);
         let queued =
             self.sealer.waited(now) > OVERLOADED_AFTER / 2 || crew.admission.standstill(now) > OVERLOADED_AFTER;

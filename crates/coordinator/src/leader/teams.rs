@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::Leader;
 use super::workers::Crew;
 use crate::log::{Ledger, Record, ReplicaRecord, Seal};
+use crate::seal::{EPOCH_LAG_MAX, Laggard};
 
 /// A team without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
@@ -27,9 +28,8 @@ const CLOSE_AFTER: Duration = Duration::from_secs(10);
 const CLOSING_TIME: Duration = Duration::from_secs(65);
 /// A team that is being split off has this long to catch up by itself. Then producers are held back until it has.
 const STARTING_PATIENCE: Duration = Duration::from_secs(10);
-/// An epoch adds at most this much to a team's lag. Sealed time jumps after an outage or a restore, and when a leader takes
-/// over whose clock is ahead. None of that must get views stopped.
-const EPOCH_LAG_MAX: Duration = Duration::from_secs(5);
+/// A fork is not blamed for standing still while its trunk has finished no epoch for this long.
+const HINDERED_AFTER: Duration = Duration::from_secs(1);
 
 /// A team that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
 const STAND_IN_MAX: Duration = Duration::from_secs(3);
@@ -99,6 +99,7 @@ impl Leader {
             crew.dispatch(&ledger);
             crew.note_shown(now, &ledger);
         }
+        self.follow_laggards(now);
         let mut builders = std::mem::take(&mut self.sealer.builders);
         for first in self.crews.values().filter(|crew| crew.id.twin == Twin::A) {
             let (ledger, crew) = (self.ledger.replica(&first.id), self.foremost(now, first));
@@ -122,6 +123,25 @@ impl Leader {
         let replicas = self.crews.values().filter(replicates);
         self.sealer.replica_computed = replicas.map(|crew| crew.admission.computed()).max().unwrap_or_default();
         self.sealer.default_computed = self.foremost(now, self.default_crew()).admission.computed();
+    }
+
+    /// Notes how the teams get on that may fall behind, and what the forks among them ask of the producers.
+    fn follow_laggards(&mut self, now: Instant) {
+        let stalled = self.crews.values().filter(|crew| crew.admission.standstill(now) > HINDERED_AFTER);
+        let stalled = BTreeSet::from_iter(stalled.map(|crew| crew.id.clone()));
+        for crew in self.crews.values_mut().filter(|crew| !crew.id.team.always_holds_back()) {
+            let is_hindered =
+                is_rationed(&self.ledger, &crew.id) && stalled.contains(&Replica::of(&crew.id.team.trunk()));
+            crew.note_headway(now, &self.ledger.replica(&crew.id), is_hindered);
+        }
+        let (ledger, rations) = (&self.ledger, &mut self.sealer.rations);
+        ledger.epochs_after(rations.noted.max(ledger.oldest_checkpoint())).for_each(|work| rations.note_epoch(work));
+        let forks = self.crews.values().filter(|crew| is_rationed(ledger, &crew.id)).filter_map(|crew| {
+            let rules = ledger.rules_of(&crew.id.team).filter(|_| ledger.replica(&crew.id).is_awaited())?;
+            let tables = ledger.tables.keys().copied().filter(|table| !rules.ignored.contains(table)).collect();
+            Some(Laggard { team: &crew.id.team, headway: &crew.headway, tables, max_lag: rules.settings.max_lag })
+        });
+        rations.review(now, forks);
     }
 
     /// The default pool's teams get the same epochs, which are as long as the busiest of them needs.
@@ -283,16 +303,22 @@ impl Leader {
             return Some(ReplicaRecord::Opened(Vec::new()));
         }
         // A team for which nothing waits only has to let go of the log in the end. It needs time to load its state.
-        let settings = if ledger.is_awaited() || has_backlogs {
-            self.ledger.settings_of(&name.team)
-        } else {
-            PoolSettings::default()
+        let (own, default) = (self.ledger.settings_of(&name.team), PoolSettings::default());
+        let settings = match ledger.is_awaited() || has_backlogs {
+            true => own,
+            false if is_deserted => PoolSettings { max_lag: own.max_lag.min(default.max_lag), ..default },
+            false => default,
         };
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
         // A team that has kept its checkpoint may still be catching up when a view is resumed, which is not that view's lag.
         let excused = if has_backlogs && !is_deserted { crew.furthest.max(crew.unawaited) } else { crew.furthest };
-        let is_lost = || is_behind_by(&self.ledger, excused, settings.max_lag);
+        let is_lost = || match crew.headway.standstill() > settings.max_lag {
+            true => is_behind_by(&self.ledger, excused, settings.max_lag),
+            // It holds producers back instead.
+            false if is_rationed(&self.ledger, name) && ledger.is_awaited() => false,
+            false => is_behind_by(&self.ledger, excused, settings.max_lag.saturating_add(crew.headway.excused_lag())),
+        };
         if settings.backpressure || !is_known || fork <= crew.furthest || !is_lost() {
             return None;
         }
@@ -356,6 +382,11 @@ impl Leader {
             self.announce_members(name, &self.gateways.iter().cloned().collect::<Vec<_>>());
         }
     }
+}
+
+/// Whether it is a fork in a pool that holds producers back.
+fn is_rationed(ledger: &Ledger, replica: &Replica) -> bool {
+    replica.team.is_fork() && ledger.settings_of(&replica.team.first_of_pool()).backpressure
 }
 
 /// Whether the epochs after `computed` span more than `lag` of the time in which the cluster was running.

@@ -14,7 +14,7 @@ use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::unsaved::{allowance, pressure};
-use crate::seal::{Activity, Admission, Pacing};
+use crate::seal::{Activity, Admission, Headway, Pacing, Sighting};
 use crate::steer::{RunOrders, Steering, assignment};
 use crate::trace::Tracer;
 
@@ -32,6 +32,8 @@ const RETIRE_AFTER: Duration = Duration::from_secs(5);
 pub struct Crew {
     pub id: Replica,
     pub admission: Admission,
+    /// It is kept up only for a team that may fall behind.
+    pub headway: Headway,
     pub steering: Steering,
     pub tracer: Tracer,
     pub pacing: Pacing,
@@ -63,17 +65,18 @@ impl Crew {
     pub fn new(config: &Config, now: Instant, term: Term, ledger: &ReplicaLedger) -> Crew {
         let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window)
             .with_checkpoint_interval(config.checkpoint_interval);
+        let mut headway = Headway::new(now, !ledger.members.workers.is_empty());
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
-            admission.inherit(
-                now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now),
-                &ledger.admitted_work(work.epoch),
-            );
+            let sealed = now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now);
+            admission.inherit(sealed, &ledger.admitted_work(work.epoch));
+            headway.sealed(sealed, &ledger.id.team, &work);
         }
         let mut crew = Crew {
             tracer: Tracer::new(ledger.id.team.clone(), now),
             id: ledger.id.clone(),
             admission,
+            headway,
             pacing: Pacing::new(config, now),
             step_fuel: config.step_fuel,
             sizing: Sizing::new(now),
@@ -239,6 +242,22 @@ impl Crew {
     pub fn note_shown(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let Steering { shown, roster, dispatched, .. } = &mut self.steering;
         shown.observe(now, roster, ledger, self.admission.computed(), *dispatched);
+    }
+
+    /// Brings [`Crew::headway`] up to date. `is_hindered` is as in [`Sighting`].
+    pub fn note_headway(&mut self, now: Instant, ledger: &ReplicaLedger, is_hindered: bool) {
+        for work in ledger.epochs_after(self.headway.newest().max(ledger.checkpoint.epoch)) {
+            self.headway.sealed(now, &self.id.team, &work);
+        }
+        let members = ledger.members.workers.iter().filter_map(|worker| self.steering.roster.process(worker));
+        let sighting = Sighting {
+            generation: ledger.members.generation,
+            computed: self.admission.computed(),
+            advances: members.map(|known| known.vitals.advances).sum(),
+            is_building: ledger.is_building(),
+            is_hindered,
+        };
+        self.headway.observe(now, sighting);
     }
 
     /// Sums up the members' reports.

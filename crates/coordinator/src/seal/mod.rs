@@ -8,8 +8,10 @@ mod caught_up;
 mod conflicts;
 mod fairness;
 mod haste;
+mod headway;
 mod names;
 mod pacing;
+mod rations;
 mod refusals;
 mod rounds;
 mod row_cost;
@@ -22,7 +24,7 @@ use freshet_protocol::gateway::{
     Batch, BuildChange, CatalogChange, Keys, LateBatch, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
 use freshet_protocol::work::{Input, Work};
-use freshet_protocol::{CatalogRef, Epoch, Leap, ObjectKey, Peer, TableId, Timestamp};
+use freshet_protocol::{CatalogRef, Epoch, Leap, ObjectKey, Peer, TableId, TeamId, Timestamp};
 use tokio::time::Instant;
 
 pub use admission::{Admission, Restraint};
@@ -33,8 +35,11 @@ use caught_up::CaughtUpTables;
 use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
 use haste::Haste;
+pub use headway::{EPOCH_LAG_MAX, Headway, Sighting};
 use names::Names;
 pub use pacing::{Activity, Pacing};
+pub use rations::Laggard;
+use rations::Rations;
 use refusals::Refusals;
 
 use crate::Config;
@@ -91,6 +96,7 @@ pub struct Sealer {
     orphan_epochs: u64,
     seals_early: bool,
     pub haste: Haste,
+    pub rations: Rations,
     rounds: rounds::Rounds,
     /// Every worker has finished the newest epoch.
     pub is_all_computed: bool,
@@ -169,6 +175,7 @@ impl Sealer {
             orphan_epochs: config.orphan_epochs,
             seals_early: config.seals_early,
             haste: Haste::new(config.epoch_interval, now),
+            rations: Rations::default(),
             rounds: Default::default(),
             is_all_computed: false,
             builders: Builders::default(),
@@ -208,6 +215,12 @@ impl Sealer {
         self.oldest.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// A fork for which some batch is waiting.
+    pub fn awaited_fork(&self) -> Option<&TeamId> {
+        let mut offers = self.offers.iter().take_while(|_| !self.rations.is_empty());
+        offers.find_map(|offer| self.rations.holder_of(&offer.batch))
+    }
+
     /// The newest sealed epoch that may have a statement's write.
     pub fn last_statement(&mut self, ledger: &Ledger) -> Epoch {
         self.writes.begin_after(ledger);
@@ -230,7 +243,7 @@ impl Sealer {
         }
         let would_enter = |Offer { batch, .. }: &Offer| {
             let holds_lock = batch.read.is_some_and(|read| read.lock.is_some());
-            !batch.writes.is_empty() && (holds_lock || !self.locks.block(batch))
+            !batch.writes.is_empty() && (holds_lock || !self.locks.block(batch)) && self.rations.admit(batch)
         };
         let is_wanted = self.seals_early && self.is_all_computed && self.offers.iter().any(would_enter);
         is_wanted.then(|| self.haste.credit_from())
@@ -263,7 +276,8 @@ impl Sealer {
         ledger: &Ledger,
         admission: &Admission,
     ) -> Option<Seal> {
-        let numbered_wait_max = if admission.is_swamped(now) { SWAMPED_WAIT_MAX } else { OFFER_WAIT_MAX };
+        let is_swamped = admission.is_swamped(now) || self.awaited_fork().is_some();
+        let numbered_wait_max = if is_swamped { SWAMPED_WAIT_MAX } else { OFFER_WAIT_MAX };
         if self.waited(now) > numbered_wait_max {
             self.refuse_overdue(now, numbered_wait_max);
         }
@@ -276,7 +290,11 @@ impl Sealer {
         let has_memory = admission.short_of_memory.is_none();
         let resuming = if room > 0 && has_memory { ledger.tables_to_feed() } else { Vec::new() };
         let mut table_rooms = TableRooms::new(admission);
-        let may_enter = |offer: &Offer| admission.has_memory_for(&offer.batch) && table_rooms.admit(&offer.batch);
+        let may_enter = |offer: &Offer| {
+            admission.has_memory_for(&offer.batch)
+                && table_rooms.admit(&offer.batch)
+                && self.rations.admit(&offer.batch)
+        };
         let has_input = !resuming.is_empty() || self.offers.iter().any(may_enter);
         let wanted = room > 0 && has_input || !ledger.builds.is_empty() && open == 0;
         let is_full = room > 0 && has_input && has_memory && self.offered_rows() >= room;
@@ -305,6 +323,7 @@ impl Sealer {
         let mut intake = Intake::default();
         if let Some(batch) = change.as_mut().and_then(|change| change.batch.take()) {
             self.writes.record(&batch, epoch);
+            self.rations.charge(&batch);
             intake.push(batch, ledger);
         }
         let (tables, teams) = change.map(|change| (change.tables, change.teams)).unzip();
@@ -365,7 +384,10 @@ impl Sealer {
         for _ in 0..self.changes.len() {
             let (asker, change, waiting) = self.changes.pop_front()?;
             let has_room = change.batch.as_ref().filter(|batch| !batch.writes.is_empty()).is_none_or(|batch| {
-                admission.room(now) > 0 && admission.has_memory_for(batch) && TableRooms::new(admission).admit(batch)
+                admission.room(now) > 0
+                    && admission.has_memory_for(batch)
+                    && TableRooms::new(admission).admit(batch)
+                    && self.rations.admit(batch)
             });
             if !has_room {
                 match waiting.unwrap_or(now) {
@@ -445,10 +467,10 @@ impl Sealer {
             let is_behind = producer.as_ref().is_some_and(|producer| waiting_producers.contains(producer));
             // A statement does not wait behind a lock, since what it has read would be out of date by then.
             let is_locked_out = offer.batch.read.is_none() && self.locks.block(&offer.batch);
-            let has_memory = admission.has_memory_for(&offer.batch);
-            let has_room = has_memory && table_rooms.admit(&offer.batch);
+            let is_welcome = admission.has_memory_for(&offer.batch) && self.rations.admit(&offer.batch);
+            let has_room = is_welcome && table_rooms.admit(&offer.batch);
             if is_behind || is_locked_out || stopped.is_none() && !has_room {
-                if !is_behind && !is_locked_out && has_memory && now - offer.since > LONG_WAIT {
+                if !is_behind && !is_locked_out && is_welcome && now - offer.since > LONG_WAIT {
                     table_rooms.reserve(&offer.batch);
                 }
                 waiting_producers.extend(producer);
@@ -503,6 +525,7 @@ impl Sealer {
                     }
                     self.writes.record(&batch, epoch);
                     table_rooms.fill(&batch);
+                    self.rations.charge(&batch);
                     intake.push(batch, ledger);
                     self.verdicts.push((asker, Verdict::Applied(epoch)));
                     continue;

@@ -6,11 +6,13 @@
 //! - The [`watchdog`] runs on the worker's own thread. It reads the lanes' CPU clocks, and notices a lane that comes to no
 //!   interruption point or has aborted.
 //! - [`Reads`] counts what an epoch reads, since work in proportion to that is no view's doing.
+//! - [`advance`] tells a stage that works through its rows from one that may never end.
 //! - [`pairs`] says which of the views that share a join have caused its cost.
 //! - The lanes take [`turns`] in a stage that does not fit in memory.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
+mod advance;
 mod pairs;
 mod reads;
 mod supervisor;
@@ -85,6 +87,8 @@ pub struct Limits {
     turns: turns::Turns,
     /// The generation has ended, or a lane has halted, so the running stage is of no use.
     pub interrupted: AtomicBool,
+    /// As [`Inspection::has_advanced`](freshet_protocol::engine::Inspection::has_advanced), until the watchdog passes it on.
+    has_advanced: AtomicBool,
     /// Until the watchdog passes it on.
     suspect: Mutex<Option<Suspect>>,
     /// The newest epoch that was open when views were last forked off or stopped, and how often that has happened since one

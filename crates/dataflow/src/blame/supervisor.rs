@@ -13,10 +13,12 @@ use std::time::{Duration, Instant};
 
 use freshet_protocol::engine::Halt;
 use freshet_protocol::fork::{Fork, ForkCause};
+use freshet_protocol::step::Step;
 use freshet_protocol::stop::{Culprit, Evidence, Suspect};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_scalar::Program;
 
+use super::advance::Advance;
 use super::pairs::{self, Heaviest, PairSample, Use};
 use super::turns::Turn;
 use super::{Limits, ORDINARY_NANOS_PER_ROW, Probe, Reads, Site, Wiring, abort, lock, watchdog};
@@ -91,6 +93,7 @@ struct Supervisor {
     reviewed_bytes: i64,
     /// The stage has been seen to take more than its room, which brings one review forward.
     has_passed_room: bool,
+    advance: Advance,
     turn: Option<Turn>,
     /// For the joins that have been judged, what [`Wiring::wanted_pairs`] and [`Wiring::narrower`] gave.
     wanted_pairs: RefCell<BTreeMap<usize, Vec<(Site, Program)>>>,
@@ -118,7 +121,7 @@ pub fn supervise<T>(
     limits: &Arc<Limits>,
     probe: &Arc<Probe>,
     wiring: &Arc<Wiring>,
-    epoch: Epoch,
+    Step { epoch, round, .. }: Step,
     mut account: Account,
     work: impl FnOnce() -> T,
 ) -> Result<(T, Account), Halt> {
@@ -140,6 +143,7 @@ pub fn supervise<T>(
         excess_bytes: 0,
         reviewed_bytes: 0,
         has_passed_room: false,
+        advance: Advance::new(round, &probe.reads),
         turn: None,
         wanted_pairs: RefCell::default(),
         narrower: RefCell::default(),
@@ -277,6 +281,9 @@ impl Supervisor {
 
     #[cold]
     fn charge_cpu(&mut self) -> Result<(), Halt> {
+        if self.advance.review(&self.probe.reads) && self.probe.exploding.load(Relaxed) == 0 {
+            self.limits.has_advanced.store(true, Relaxed);
+        }
         self.take_cpu_time();
         let least = watchdog::SUSPECT_AFTER.min(self.limits.cpu_allowance(self.epoch, 0));
         if self.cpu.total < least.max(self.cpu.next_review) {

@@ -112,7 +112,8 @@ impl Watchdog for LaneWatchdog {
 
     fn inspect(&mut self) -> Inspection {
         let suspect = lock(&self.limits.suspect).take();
-        let mut inspection = Inspection { suspect, occupation: self.occupation(), lost: None };
+        let has_advanced = self.limits.has_advanced.swap(false, Relaxed);
+        let mut inspection = Inspection { suspect, occupation: self.occupation(), has_advanced, lost: None };
         for lane in &mut self.lanes {
             let is_reviewing = lane.probe.is_reviewing.load(Acquire);
             let (stuck_for, probe) = (lane.sample(), &lane.probe);

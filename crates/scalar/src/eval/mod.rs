@@ -133,6 +133,7 @@ impl Node {
             Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
             Step::Strict(kernel, memo) => {
                 let mut result = kernel(&Call { args: &args, ty: self.ty, len, memo });
+                freshet_limits::note_computed(len);
                 if !result.failures.is_empty() {
                     self.set_sites(expr, &args, &mut result.failures);
                 }

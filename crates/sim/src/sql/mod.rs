@@ -4,6 +4,7 @@
 //! hold, and computes each answer from that.
 
 mod changes;
+mod flood;
 mod forked_sinks;
 mod forks;
 mod resumer;
@@ -29,6 +30,7 @@ use freshet_uplink::{Unread, Upload};
 use tokio::time::{sleep, timeout};
 
 pub use self::changes::{Changed, change_views};
+pub use self::flood::flood_a_fork;
 pub use self::forked_sinks::change_forked_views;
 pub use self::forks::{Forked, fork_and_merge};
 pub use self::sinks::send_views;
@@ -120,6 +122,8 @@ struct Client<'a> {
     acknowledged: Epoch,
     /// Whether a view may be stopped when it is read.
     expects_stops: bool,
+    /// A batch of an append-only table has fewer rows than this.
+    batch_rows: usize,
 }
 
 /// Returns how many answers it has checked, once the storm is over and it has seen every view right.
@@ -164,7 +168,18 @@ fn table_rules(catalog: &Catalog) -> Vec<TableRules> {
 impl Client<'_> {
     fn new(world: &World, dice: Dice) -> Client<'_> {
         let (catalog, catalog_since, tables, timeline, acknowledged) = Default::default();
-        Client { world, dice, catalog, catalog_since, tables, timeline, batches: 0, acknowledged, expects_stops: false }
+        Client {
+            world,
+            dice,
+            catalog,
+            catalog_since,
+            tables,
+            timeline,
+            batches: 0,
+            acknowledged,
+            expects_stops: false,
+            batch_rows: 20,
+        }
     }
 
     async fn pause(&mut self) {
@@ -256,7 +271,7 @@ impl Client<'_> {
             ("ports", Operation::Insert),
             ("ports", Operation::Delete),
         ]);
-        let (most, values) = if name != "ports" { (20, 1000) } else { (4, 5) };
+        let (most, values) = if name != "ports" { (self.batch_rows, 1000) } else { (4, 5) };
         let rows = (0..self.dice.within(1..most)).map(|_| [self.dice.within(0..PORTS), self.dice.within(0..values)]);
         let rows: Vec<[i64; 2]> = rows.collect();
         for &[port, value] in &rows {

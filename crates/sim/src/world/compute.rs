@@ -125,6 +125,7 @@ impl Core {
         };
         let run = async move {
             while let Some(job) = queue.recv().await {
+                let job_cost = job_cost + recorder.history().fork_job_cost * u32::from(team.is_fork());
                 let micros = dice.within(0..=job_cost.as_micros() as u64) * u64::from(slowdown.load(Relaxed));
                 // Timers count whole milliseconds.
                 let millis = (micros + dice.within(0..1000)) / 1000;

@@ -98,6 +98,12 @@ fn views_and_subscribers_are_right_while_views_are_forked_off_and_merged_back() 
     assert_all_pass(0..12, |seed| run_with_forks(seed, None));
 }
 
+#[test]
+fn a_flood_of_sound_rows_stops_no_view() {
+    assert_all_pass(0..4, freshet_sim::run_with_flood);
+    assert_all_pass(twin_seeds(2), freshet_sim::run_with_flood);
+}
+
 fn twin_seeds(count: u64) -> Range<u64> {
     freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + count
 }

@@ -164,3 +164,25 @@ async fn a_replacement_that_is_forked_off_during_its_backfill_is_not_swapped_in(
     assert_eq!(scene.ask(replace).await.unwrap_err(), "replacement_failed");
     assert_eq!(scene.run("TABLE v").await, json!([[60_000]]));
 }
+
+/// One batch is work for several times `max_lag`, in a later stage than the one that reads it.
+#[tokio::test]
+async fn flood_stops_forked_view_only_if_that_stands_still() {
+    let mut scene = Scene::new(1, "1GiB", "2s").await;
+    scene
+        .run(&format!(
+            "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE u (n INT); CREATE TABLE w (k INT, x BIGINT);
+             CREATE MATERIALIZED VIEW sound AS SELECT sum({HASH}) FROM t;
+             CREATE MATERIALIZED VIEW spinner AS SELECT max({SLOW}) FROM u;
+             CREATE MATERIALIZED VIEW pairs AS SELECT max(a.x * b.x) FROM w a JOIN w b USING (k)"
+        ))
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 500000), 12000").await;
+    assert_eq!(scene.forked().await, ["sound"]);
+    scene.run("INSERT INTO u VALUES (900000); INSERT INTO w SELECT 1, generate_series(1, 500000)").await;
+    assert_eq!(scene.forked().await, ["pairs", "sound", "spinner"]);
+    scene.run("ALTER POOL default SET (max_lag = '10 seconds')").await;
+    let status = scene.until("two views are stopped", |status| status.stops.len() >= 2).await;
+    assert_eq!(status.others["stopped_views"], json!(["spinner", "pairs"]));
+    scene.beat().await;
+}

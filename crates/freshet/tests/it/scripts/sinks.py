@@ -235,7 +235,9 @@ def forks():
 
 
 # A row with a large n is costly, and is no alert.
-ALERTS = "SELECT id, n FROM t WHERE length(md5(repeat(md5(id::text), n))) = 32 * n"
+# A row with n = 12,000 takes a millisecond. One with n = -900,000 spins.
+ALERTS = """SELECT id, n FROM t
+    WHERE length(md5(repeat(md5(id::text), n)) || translate(repeat('a', -n), repeat('b', -n), '')) = 32 * n"""
 
 
 def write(cluster, statement):
@@ -285,7 +287,8 @@ def replaced_in_forks():
 def stopped_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
         for key, waits_for_max_lag in ((2, True), (3, False)):
-            write(cluster, "INSERT INTO t SELECT generate_series(101, 200000), 12000")
+            rows = "101, -900000" if waits_for_max_lag else "generate_series(101, 200000), 12000"
+            write(cluster, f"INSERT INTO t SELECT {rows}")
             events = come_and_go(cluster, key)
             write(cluster, "DELETE FROM t WHERE id > 100")
             assert until(lambda: any(fork["lag_ms"] > 2000 for fork in cluster.status()["forks"]), 60)
