@@ -44,6 +44,8 @@ const HISTORY_SHARE: u64 = 5;
 const HISTORY_BYTES_MIN: u64 = 1 << 20;
 
 pub struct Dataflow {
+    /// Its disk, and whether that was last told of any backlog.
+    disk: Option<(Arc<dyn RunReader>, bool)>,
     /// The team whose part of the catalog it computes.
     team: TeamId,
     catalog: LeanCatalog,
@@ -72,6 +74,7 @@ impl Dataflow {
         let pool = ThreadPoolBuilder::new().num_threads(threads - 1).stack_size(STACK_BYTES);
         let pool = (threads > 1).then(|| pool.thread_name(|_| "lane".into()).build().expect("threads can be started"));
         Self {
+            disk: None,
             team: TeamId::default(),
             catalog: LeanCatalog::default(),
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
@@ -110,6 +113,7 @@ impl Dataflow {
     /// Lets state that would take the engine past `budget` bytes go to sorted runs, which it reads through `reader`.
     /// Without this, all state stays in memory. Call it before anything is loaded.
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
+        self.disk = Some((Arc::clone(&reader), false));
         let share = budget / self.lanes.len() as u64;
         self.lane_state_bytes = share;
         let history_bytes = (budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) / self.lanes.len() as u64;
@@ -364,6 +368,14 @@ impl Engine for Dataflow {
             self.each(|index, lane| {
                 lane.adopt(checkpoint, changes.iter().filter(|it| it.vnode.index() % lanes == index))
             });
+        }
+        if let Some((disk, has_backlogs)) = &mut self.disk
+            && (*has_backlogs || !self.lanes[0].circuit.backlogs.get_mut().is_empty())
+            && let Some(warm_bytes) = disk.room_for_backlogs()
+            && let Ok(cold) = reading(|| crate::backlog::cold_runs(&mut self.lanes, warm_bytes))
+        {
+            *has_backlogs = cold.share > 0.0;
+            disk.note_cold(cold);
         }
     }
 

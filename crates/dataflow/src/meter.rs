@@ -89,12 +89,16 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     let vertices = lanes[0].circuit.vertices.len();
     let (mut bytes, mut nanos, mut misses) = (vec![0; vertices], vec![0; vertices], vec![0; vertices]);
     let mut meter = Meter { failing, ..Meter::default() };
+    let mut backlog_bytes = 0;
     for lane in lanes.iter_mut() {
         lane.stirred = false;
         let memory = lane.measure();
         for (node, footprint) in lane.state.footprints() {
             if let Some(vertex) = lane.circuit.find(node).filter(|_| footprint > 0) {
                 bytes[vertex] += footprint;
+            } else if lane.circuit.backlogs.borrow().are_in(node) && lane.state.is_disk_full() {
+                // No backlog makes a disk count as full, so none must hide the view that does.
+                backlog_bytes += footprint;
             }
         }
         for (view, footprint) in lane.history.footprints() {
@@ -120,8 +124,9 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     if misses.iter().any(|reads| *reads > 0) {
         meter.misses = costliest(costs.by_view(misses));
     }
-    meter.light_tables = light_tables(&lanes[0].circuit, &bytes, meter.bytes);
-    meter.hogs = hogs(lanes, bytes, meter.bytes);
+    let total = meter.bytes.saturating_sub(backlog_bytes);
+    meter.light_tables = light_tables(&lanes[0].circuit, &bytes, total);
+    meter.hogs = hogs(lanes, bytes, total);
     meter
 }
 

@@ -33,11 +33,28 @@ pub trait RunReader: Send + Sync {
         false
     }
 
+    /// If the runs take much of the disk: how much of it the fronts of sinks' backlogs may have. It then wants to be
+    /// [told](Self::note_cold) what it can do without.
+    fn room_for_backlogs(&self) -> Option<u64> {
+        None
+    }
+
+    fn note_cold(&self, _runs: ColdRuns) {}
+
     /// Puts bytes that can be done without on the local disk, until the result is dropped. `None` if there is no room,
     /// or the disk is slow.
     fn stash(&self, _bytes: &[u8]) -> Option<Arc<dyn Stashed>> {
         None
     }
+}
+
+/// What the runs hold for sinks. It needs no room on the local disk, since the store has it.
+#[derive(Debug, Default)]
+pub struct ColdRuns {
+    /// The parts that will not be read soon, in the order of their objects and offsets.
+    pub extents: Vec<Extent>,
+    /// The share of all runs that is backlogs, also where those lie too close to other state to be left out.
+    pub share: f64,
 }
 
 /// Bytes on the local disk, and nowhere else.

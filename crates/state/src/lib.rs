@@ -13,6 +13,7 @@
 
 mod backlog;
 mod bag;
+mod cold;
 mod compaction;
 mod copy;
 mod disk;

@@ -11,6 +11,7 @@
 //! all differences at once.
 
 mod bad_row;
+mod cold;
 mod doubts;
 mod gaps;
 mod lineage;
@@ -31,6 +32,7 @@ use freshet_state::{Key, State};
 use serde::{Deserialize, Serialize};
 
 use self::bad_row::cause_of_error;
+pub use self::cold::cold_runs;
 pub use self::doubts::Doubts;
 use self::doubts::Ways;
 use self::gaps::Gaps;
@@ -196,6 +198,11 @@ impl Backlogs {
     /// Whether there may be unsent changes.
     pub fn have_news(&self) -> bool {
         self.all.iter().any(|backlog| backlog.newest > backlog.sent)
+    }
+
+    /// Whether a node has the entries of one.
+    pub fn are_in(&self, node: NodeId) -> bool {
+        self.all.iter().any(|backlog| node_of_rows(backlog.id) == node)
     }
 
     /// Whether a node's state must be kept.

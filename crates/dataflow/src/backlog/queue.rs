@@ -9,6 +9,9 @@ use crate::ledger::decode;
 /// Rows of up to this size are stored behind their label. Larger ones are stored apart, so that a search reads little.
 const INLINE_BYTES_MAX: usize = 512;
 
+/// The slots of the entries' labels and rows, in the queues of [`Queues::open`].
+pub const ENTRY_SLOTS: [u8; 2] = [1, 2];
+
 /// A vnode has one queue of each kind.
 #[derive(Clone, Copy)]
 pub enum Kind {
@@ -163,6 +166,12 @@ impl Label {
 }
 
 impl Head {
+    /// The key of the oldest entry of changes, if there is any.
+    pub fn front(&self) -> Option<[u8; 8]> {
+        let Ends { first, next, .. } = self.ends[Kind::Changes as usize];
+        (first < next).then(|| name(Kind::Changes, first))
+    }
+
     /// The size of an entry and of all that follow it.
     pub fn bytes_from(&self, kind: Kind, label: &Label) -> u64 {
         self.ends[kind as usize].bytes - label.start

@@ -82,12 +82,38 @@ fn bytes_of(extents: &[Extent]) -> u64 {
     extents.iter().map(|extent| u64::from(extent.len)).sum()
 }
 
+/// What is left of these extents without the `cold` ones, which are in order.
+fn without(extents: &[Extent], cold: &[Extent]) -> Vec<Extent> {
+    let mut left = Vec::new();
+    for extent in extents {
+        let (mut start, end) = (extent.offset, extent.offset + u64::from(extent.len));
+        let first = cold.partition_point(|it| (it.object, it.offset) < (extent.object, start));
+        let holes = cold[first..].iter().take_while(|it| it.object == extent.object && it.offset < end);
+        for (hole, len) in holes.map(|it| (it.offset, it.len)).chain([(end, 0)]) {
+            left.extend((start < hole).then(|| Extent { offset: start, len: (hole - start) as u32, ..*extent }));
+            start = hole + u64::from(len);
+        }
+    }
+    left
+}
+
+/// Whether runs of this size leave little room for new ones.
+fn crowd(bytes: u64, capacity: u64) -> bool {
+    bytes > capacity - capacity / 4
+}
+
 impl Keeper {
     /// Says whether there is more to do at once.
     fn round(&mut self, cache: &DiskCache, wanted: &Wanted, version: u64) -> bool {
+        let (cold, capacity) = {
+            let shared = cache.shared();
+            (Arc::clone(&shared.cold), shared.capacity)
+        };
+        let own_bytes = bytes_of(&wanted.own);
+        let warm = without(&wanted.own, if crowd(own_bytes, capacity) { &cold.extents } else { &[] });
         let mirrored = if self.is_mirroring { &wanted.mirrored[..] } else { &[] };
         let mut by_object: BTreeMap<ObjectKey, Vec<Extent>> = BTreeMap::new();
-        for extent in wanted.own.iter().chain(mirrored).filter(|extent| !wanted.is_being_written(extent.object)) {
+        for extent in warm.iter().chain(mirrored).filter(|extent| !wanted.is_being_written(extent.object)) {
             by_object.entry(extent.object).or_default().push(*extent);
         }
         for extents in by_object.values_mut() {
@@ -98,7 +124,7 @@ impl Keeper {
             for object in cache.folder.survey(&by_object, may_trim) {
                 self.present.remove(&object);
             }
-            self.missing(cache, &wanted.own)
+            self.missing(cache, &warm)
         };
         let mut own = survey(wanted.is_complete);
         if !wanted.is_complete && bytes_of(&own) > cache.folder.room() {
@@ -126,13 +152,16 @@ impl Keeper {
         };
         let is_lack_of_room =
             |error: &std::io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        let fits_without_backlogs =
+            cold.share > 0.0 && !crowd((own_bytes as f64 * (1.0 - cold.share)) as u64, capacity);
+        let obstacle = obstacle.filter(|error| !(fits_without_backlogs && is_lack_of_room(error)));
         let mut shared = cache.shared();
         if let Some(error) = obstacle.as_ref().filter(|_| !shared.is_full && shared.error.is_none()) {
             tracing::warn!(path = %cache.folder.path().display(), %error, "can't write the state to the cache");
         }
         shared.is_full = obstacle.as_ref().is_some_and(is_lack_of_room);
         shared.error = obstacle.filter(|error| !is_lack_of_room(error)).map(|error| error.to_string());
-        shared.is_half_full = bytes_of(&wanted.own) > capacity / 2;
+        (shared.is_half_full, shared.capacity) = (own_bytes > capacity / 2, capacity);
         if is_done {
             shared.copied_version = version;
         }

@@ -23,7 +23,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshet_protocol::runs::{RunError, RunReader, Stashed};
+use freshet_protocol::runs::{ColdRuns, RunError, RunReader, Stashed};
 use freshet_protocol::{Extent, ObjectKey};
 use freshet_store::Store;
 use tokio::runtime::Handle;
@@ -38,6 +38,8 @@ const STORE_READ_BYTES: u64 = 64 * 1024;
 const DIRECT_READS_MAX: usize = 256;
 /// A thread that waits for the store says so this often.
 const WAIT_TICK: Duration = Duration::from_millis(50);
+/// The fronts of sinks' backlogs get this share of a disk that can't hold them whole.
+const BACKLOGS_SHARE: u64 = 16;
 
 thread_local! {
     /// Whether no epoch waits for this thread.
@@ -67,6 +69,9 @@ struct Shared {
     copied_version: u64,
     is_full: bool,
     is_half_full: bool,
+    /// What its files take, and the room that is left.
+    capacity: u64,
+    cold: Arc<ColdRuns>,
     /// Why the disk takes no files, if runs have been wanted on it and that is not for lack of room.
     error: Option<String>,
     /// Why a run could not be read, until somebody has been told.
@@ -137,7 +142,7 @@ impl DiskCache {
         self.shared().copied_version >= version
     }
 
-    /// Whether some of the worker's own runs can't be written to the disk.
+    /// Whether some of the worker's own runs can't be written to the disk, and not just because of sinks' backlogs.
     pub(crate) fn is_full(&self) -> bool {
         self.shared().is_full
     }
@@ -302,6 +307,15 @@ impl RunReader for DiskCache {
 
     fn is_disk_full(&self) -> bool {
         self.is_full()
+    }
+
+    fn room_for_backlogs(&self) -> Option<u64> {
+        let shared = self.shared();
+        shared.is_half_full.then_some(shared.capacity / BACKLOGS_SHARE)
+    }
+
+    fn note_cold(&self, runs: ColdRuns) {
+        self.shared().cold = Arc::new(runs);
     }
 
     fn stash(&self, bytes: &[u8]) -> Option<Arc<dyn Stashed>> {
