@@ -30,6 +30,7 @@ mod replication;
 mod requests;
 mod runaways;
 mod s3;
+mod sink_backlogs;
 mod sink_destinations;
 mod sink_errors;
 mod sink_gaps;

@@ -138,3 +138,28 @@ fn a_snapshot_sets_off_no_trigger_on_deletions_for_rows_that_stay() {
 fn a_sink_notices_the_values_that_a_change_of_type_has_altered() {
     check("altered_values");
 }
+
+#[test]
+fn one_row_view_deletes_users_rows() {
+    check("unindexed_keys");
+}
+
+#[test]
+fn appending_sink_rounds_after_alter() {
+    check("narrowed_column");
+}
+
+#[test]
+fn a_key_with_its_columns_in_another_order_stays_in_its_partition() {
+    check("reordered_key");
+}
+
+#[test]
+fn all_spellings_of_a_key_have_one_partition() {
+    check("respelled_key");
+}
+
+#[test]
+fn a_sink_gets_past_the_values_that_postgresql_cannot_store() {
+    check("unstorable_values");
+}

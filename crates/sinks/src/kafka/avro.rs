@@ -82,7 +82,7 @@ fn datum(value: Value, ty: Type) -> Datum {
 }
 
 /// The schemas of keys and of values.
-fn schemas(target: &Target, to: &KafkaSink) -> Result<[(Json, Schema); 2]> {
+fn schemas(target: &Target, to: &KafkaSink, key: &[usize]) -> Result<[(Json, Schema); 2]> {
     let columns = visible(&target.sink.views[0].columns);
     let field = |name: &str, ty: Json| json!({"name": name, "type": ty});
     let column = |at: usize| json!({"name": columns[at].name, "type": avro_type(columns[at].ty), "default": null});
@@ -103,7 +103,7 @@ fn schemas(target: &Target, to: &KafkaSink) -> Result<[(Json, Schema); 2]> {
         Ok(schema) => Ok((json, schema)),
         Err(error) => Err(mismatch(format!("the view's columns make no Avro schema: {error}"))),
     };
-    Ok([parsed(record("Key", key_of(target).into_iter().flatten().map(column).collect()))?, parsed(value)?])
+    Ok([parsed(record("Key", key.iter().copied().map(column).collect()))?, parsed(value)?])
 }
 
 async fn request(target: &Target<'_>, registry: &SchemaRegistry, method: Method, path: &str) -> Result<RequestBuilder> {
@@ -113,7 +113,7 @@ async fn request(target: &Target<'_>, registry: &SchemaRegistry, method: Method,
 }
 
 pub async fn check(target: &Target<'_>, to: &KafkaSink, registry: &SchemaRegistry) -> Result<()> {
-    schemas(target, to)?;
+    schemas(target, to, &key_of(target).unwrap_or_default())?;
     Ok(request(target, registry, Method::GET, "subjects").await?.send().await?.error_for_status().map(drop)?)
 }
 
@@ -131,8 +131,13 @@ async fn register(target: &Target<'_>, registry: &SchemaRegistry, subject: Strin
 }
 
 impl<'a> Avro<'a> {
-    pub async fn register(target: &'a Target<'a>, to: &KafkaSink, registry: &SchemaRegistry) -> Result<Self> {
-        let ([keys, values], key) = (schemas(target, to)?, key_of(target));
+    pub async fn register(
+        target: &'a Target<'a>,
+        to: &KafkaSink,
+        registry: &SchemaRegistry,
+        key: Option<Vec<usize>>,
+    ) -> Result<Self> {
+        let [keys, values] = schemas(target, to, key.as_deref().unwrap_or_default())?;
         let key_id =
             if key.is_some() { register(target, registry, format!("{}-key", to.topic), &keys.0).await? } else { 0 };
         let value_id = register(target, registry, format!("{}-value", to.topic), &values.0).await?;

@@ -11,6 +11,7 @@
 
 mod avro;
 mod client;
+mod key_form;
 mod oauth;
 mod records;
 mod stale_keys;
@@ -29,6 +30,7 @@ use rdkafka::producer::{BaseRecord, Producer, ThreadedProducer};
 use serde::{Deserialize, Serialize};
 
 use self::client::{Brokers, LastError, WAIT_MAX};
+use self::key_form::KeyForm;
 use self::records::{Encoder, ID_HEADER, Record};
 use self::stale_keys::{KeyRange, placed};
 use self::topic::{Partitioner, Topic, TopicClient};
@@ -52,7 +54,11 @@ struct Written {
     partitioner: Partitioner,
     /// As [`Encoder::key_schema`].
     key_schema: Option<u32>,
+    key_form: KeyForm,
 }
+
+/// The last receipt of each sink that has written to a topic, by its [`identity`].
+type Receipts = BTreeMap<Vec<u8>, Receipt<Written>>;
 
 pub struct Kafka<'a> {
     target: &'a Target<'a>,
@@ -97,12 +103,32 @@ async fn create_topics(target: &Target<'_>, to: &KafkaSink, only_checks: bool) -
 
 pub async fn check(target: &Target<'_>, to: &KafkaSink, sinks: &Sinks) -> Result<()> {
     records::check(target, to).await?;
-    create_topics(target, to, true).await?;
-    topic::check_is_free(target, to, sinks).await
+    let (brokers, topics) = (create_topics(target, to, true).await?, [to.topic.clone(), receipts_topic(&to.topic)]);
+    topic::check_is_free(target, to, sinks).await?;
+    for topic in topics {
+        if !target.sink.settings.is_keyed() || brokers.run(move |it| it.partitions(&topic)).await?.is_empty() {
+            return Ok(());
+        }
+    }
+    let receipts = last_receipts(&brokers, &to.topic, false).await?;
+    let topic = TopicClient::new(target, to).await?.describe(target, to).await?;
+    key_form(target, to, predecessor(target, &receipts, &topic)).map(drop)
 }
 
-/// The last receipt of each sink that has written to the topic, by its [`identity`].
-async fn last_receipts(brokers: &Brokers, topic: &str, waits: bool) -> Result<BTreeMap<Vec<u8>, Receipt<Written>>> {
+/// What the last sink before a sink of upserts has recorded of this very topic.
+fn predecessor<'r>(target: &Target, receipts: &'r Receipts, topic: &Topic) -> Option<&'r Written> {
+    let earlier = receipts.values().filter_map(|receipt| Some((receipt.began, receipt.destination.as_ref()?)));
+    let earlier = earlier.filter(|(_, it)| target.sink.settings.is_keyed() && topic.continues(&it.topic));
+    earlier.max_by_key(|(began, _)| *began).map(|(_, written)| written)
+}
+
+fn key_form(target: &Target, to: &KafkaSink, earlier: Option<&Written>) -> Result<KeyForm> {
+    let mut form = KeyForm::of(target, to);
+    earlier.map_or(Ok(()), |earlier| form.follow(&earlier.key_form, earlier.partitioner.partitions))?;
+    Ok(form)
+}
+
+async fn last_receipts(brokers: &Brokers, topic: &str, waits: bool) -> Result<Receipts> {
     let receipts = receipts_topic(topic);
     let read = move |brokers: &Brokers| {
         let mut last = BTreeMap::new();
@@ -126,7 +152,6 @@ impl<'a> Kafka<'a> {
         let mut older = target.context.gateway.delivery.catalogs().held().catalog.sinks.clone();
         older.by_name.retain(|_, sink| sink.run.is_ok_and(|run| run.number < target.run.number));
         topic::check_is_free(target, to, &older).await?;
-        let encoder = Encoder::new(target, to).await?;
         let mut config = brokers.config.clone();
         config.set("transactional.id", &identity).set("compression.type", "lz4").set("linger.ms", "20");
         let batch_bytes = brokers.batch_bytes_max(&to.topic).await.map(|limit| (limit / 2).clamp(1, BATCH_BYTES_MAX));
@@ -144,14 +169,17 @@ impl<'a> Kafka<'a> {
         target.resume_from(receipt)?;
 
         let mut topic_client = TopicClient::new(target, to).await?;
-        let (topic, key_schema) = (topic_client.describe(target, to).await?, encoder.key_schema());
-        let recorded = receipt.filter(|it| target.is_own(it)).and_then(|it| it.destination.clone());
+        let topic = topic_client.describe(target, to).await?;
+        let recorded = receipt.filter(|it| target.is_own(it)).and_then(|it| it.destination.as_ref());
         let (is_recorded, is_keyed) = (recorded.is_some(), target.sink.settings.is_keyed());
-        let written = recorded.unwrap_or_else(|| {
-            let mut earlier = receipt.into_iter().chain(receipts.values()).filter_map(|it| it.destination.as_ref());
-            let inherited = earlier.find(|it| is_keyed && topic.continues(&it.topic)).map(|it| it.partitioner);
-            let partitioner = inherited.unwrap_or(Partitioner { partitions: topic.partitions, key_schema });
-            Written { topic, partitioner, key_schema }
+        let earlier = recorded.or(predecessor(target, &receipts, &topic));
+        let key_form = key_form(target, to, earlier)?;
+        let encoder = Encoder::new(target, to, key_form.positions(target)).await?;
+        let written = recorded.cloned().unwrap_or_else(|| {
+            let (key_schema, ignores_spelling) =
+                (encoder.key_schema(), receipts.values().all(|it| it.destination.is_some()));
+            let new = Partitioner { partitions: topic.partitions, key_schema, ignores_spelling };
+            Written { topic, partitioner: earlier.map_or(new, |it| it.partitioner), key_schema, key_form }
         });
         let rewrites = match target.run.start {
             SinkStart::Now => false,
@@ -285,17 +313,19 @@ impl Destination for Kafka<'_> {
 
     fn preview(&mut self, chunk: &Chunk) -> Result<()> {
         let range = self.stale_keys.as_mut().expect("it has asked for a preview");
-        for key in self.encoder.encode(chunk)?.into_iter().filter_map(|record| record.key) {
-            range.note(&placed(self.written.partitioner.partition(&key), &key), false);
+        for record in self.encoder.encode(chunk)? {
+            if let Some((partition, key)) = self.written.partitioner.partition_of(&record).zip(record.key) {
+                range.note(&placed(partition, &key), false);
+            }
         }
         Ok(())
     }
 
     async fn write(&mut self, chunk: &Chunk<'_>) -> Result<()> {
-        for Record { id, key, value } in self.encoder.encode(chunk)? {
+        for record in self.encoder.encode(chunk)? {
+            let (partition, Record { id, key, value, .. }) = (self.written.partitioner.partition_of(&record), record);
             let headers = OwnedHeaders::new_with_capacity(1).insert(Header { key: ID_HEADER, value: Some(&id) });
             let (record, key) = (BaseRecord::to(&self.to.topic).headers(headers), key.as_deref());
-            let partition = key.map(|key| self.written.partitioner.partition(key));
             self.send(BaseRecord { key, partition, payload: value.as_deref(), ..record }).await?;
         }
         if self.is_commit_due() { self.commit_with_receipt(chunk.end()).await } else { Ok(()) }

@@ -1,10 +1,12 @@
 //! The keys and values of the records that stand for events.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 
 use anyhow::Result;
 use freshet_formats::JsonRows;
 use freshet_plan::{KafkaSink, SinkEnvelope, SinkView, Type, visible};
+use freshet_rows::Codec;
 
 use super::avro::{self, Avro};
 use crate::destination::{Target, check_names_are_free};
@@ -19,6 +21,8 @@ pub const ID_HEADER: &str = "freshet-id";
 pub struct Record {
     pub id: String,
     pub key: Option<Vec<u8>>,
+    /// The key as all that are equal to it in SQL would be written, if they can differ.
+    pub plain_key: Option<Vec<u8>>,
     pub value: Option<Vec<u8>>,
 }
 
@@ -60,11 +64,16 @@ pub async fn check(target: &Target<'_>, to: &KafkaSink) -> Result<()> {
     }
 }
 
+fn has_spellings(ty: Type) -> bool {
+    use Type::{Bool, Date, Int2, Int4, Int8, Text, Timestamp, TimestampTz, Uuid};
+    !matches!(ty, Bool | Int2 | Int4 | Int8 | Text | Uuid | Date | Timestamp | TimestampTz)
+}
+
 pub struct Encoder<'a> {
     envelope: SinkEnvelope,
     has_diff: bool,
-    /// Whether keys that are equal in SQL may differ for Kafka, as 1.0 and 1.00 do.
-    has_spellings: bool,
+    /// The key's columns in which values that are equal in SQL may differ for Kafka, as 1.0 and 1.00 do.
+    spelled: Vec<usize>,
     key: Option<Members>,
     row: Members,
     /// The view's name, in JSON.
@@ -73,19 +82,18 @@ pub struct Encoder<'a> {
 }
 
 impl<'a> Encoder<'a> {
-    pub async fn new(target: &'a Target<'a>, to: &KafkaSink) -> Result<Self> {
+    /// `key` has the columns of [`key_of`], in the order in which they are written.
+    pub async fn new(target: &'a Target<'a>, to: &KafkaSink, key: Option<Vec<usize>>) -> Result<Self> {
         let avro = match &to.registry {
-            Some(registry) => Some(Avro::register(target, to, registry).await?),
+            Some(registry) => Some(Avro::register(target, to, registry, key.clone()).await?),
             None => None,
         };
         let view = &target.sink.views[0];
         Ok(Encoder {
             envelope: to.envelope,
             has_diff: has_diff(target, to),
-            has_spellings: !view.key.iter().flatten().all(|at| {
-                matches!(view.columns[*at].ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Text | Type::Uuid)
-            }),
-            key: key_of(target).map(|key| Members::of(view, key)),
+            spelled: view.key.iter().flatten().copied().filter(|at| has_spellings(view.columns[*at].ty)).collect(),
+            key: key.map(|key| Members::of(view, key)),
             row: Members::all(view),
             view: serde_json::to_string(&view.name)?,
             avro,
@@ -103,14 +111,19 @@ impl<'a> Encoder<'a> {
             self.avro.as_ref().map(|avro| avro.encoder(chunk)).transpose()?,
         );
         let encode = |content| avro.as_ref().map_or_else(|| self.json(chunk, &rows, content), |avro| avro(content));
-        let mut records = Vec::with_capacity(chunk.events.len());
+        let (mut records, plain_keys) = (Vec::with_capacity(chunk.events.len()), self.plain_keys(chunk)?);
         let mut push = |id, row, value: Option<_>| {
             let key = self.key.is_some().then(|| encode(Content::Key(row))).transpose()?;
-            records.push(Record { id, key, value: value.map(encode).transpose()? });
+            records.push(Record {
+                id,
+                key,
+                plain_key: plain_keys.get(&row).cloned(),
+                value: value.map(encode).transpose()?,
+            });
             anyhow::Ok(())
         };
         let is_respelled = |event: &Event| {
-            let rows = event.before.zip(event.after).filter(|_| self.has_spellings);
+            let rows = event.before.zip(event.after).filter(|_| !self.spelled.is_empty());
             rows.is_some_and(|(before, after)| encode(Content::Key(before)).ok() != encode(Content::Key(after)).ok())
         };
         for event in &chunk.events {
@@ -132,6 +145,24 @@ impl<'a> Encoder<'a> {
             }
         }
         Ok(records)
+    }
+
+    /// The [`Record::plain_key`] of each row of the events.
+    fn plain_keys(&self, chunk: &Chunk) -> Result<BTreeMap<usize, Vec<u8>>> {
+        if self.spelled.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let mut columns = chunk.columns.to_vec();
+        for &at in &self.spelled {
+            let (codec, column) = (Codec::keys(&[chunk.types[at]]), &chunk.columns[at..=at]);
+            columns[at] = codec.decode(codec.encode(column, column[0].len()).iter()).remove(0);
+        }
+        let plain = Chunk { columns: &columns, events: Vec::new(), ..*chunk };
+        let (rows, avro) =
+            (JsonRows::new(&columns, chunk.types), self.avro.as_ref().map(|it| it.encoder(&plain)).transpose()?);
+        let encode = |key| avro.as_ref().map_or_else(|| self.json(&plain, &rows, key), |avro| avro(key));
+        let used = chunk.events.iter().flat_map(|event| event.before.into_iter().chain(event.after));
+        used.map(|row| Ok((row, encode(Content::Key(row))?))).collect()
     }
 
     fn json(&self, chunk: &Chunk, rows: &JsonRows, content: Content) -> Result<Vec<u8>> {

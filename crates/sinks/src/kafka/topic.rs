@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::avro::{frame, unframe};
 use super::client::{Brokers, settings};
+use super::records::Record;
 use crate::destination::{Target, refusal};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,10 +65,17 @@ pub struct Partitioner {
     pub partitions: u32,
     /// The registry's id for the schema of Avro keys, which is among the bytes that are hashed.
     pub key_schema: Option<u32>,
+    /// Whether it hashes the [`Record::plain_key`]. Sinks of format 3 did not.
+    pub ignores_spelling: bool,
 }
 
 impl Partitioner {
-    pub fn partition(&self, key: &[u8]) -> i32 {
+    /// `None` if the record has no key.
+    pub fn partition_of(&self, record: &Record) -> Option<i32> {
+        Some(self.partition(record.plain_key.as_ref().filter(|_| self.ignores_spelling).or(record.key.as_ref())?))
+    }
+
+    fn partition(&self, key: &[u8]) -> i32 {
         let hash = match self.key_schema.zip(unframe(key)) {
             Some((first, (present, datum))) if first != present => {
                 murmur2(&[&frame(first), datum].concat(), KAFKA_SEED)
@@ -118,7 +126,7 @@ mod tests {
 
     #[test]
     fn an_avro_key_keeps_its_partition_under_another_schema_id() {
-        let partitioner = Partitioner { partitions: 16, key_schema: Some(1) };
+        let partitioner = Partitioner { partitions: 16, key_schema: Some(1), ignores_spelling: true };
         for datum in 0..=u8::MAX {
             let [first, later] = [1, 77].map(|id| partitioner.partition(&[&frame(id)[..], &[2, datum]].concat()));
             assert_eq!(first, later);

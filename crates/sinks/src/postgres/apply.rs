@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -14,16 +14,21 @@ use super::cascades::{Asked, Counts, Deleting};
 use super::checksum::{Checksum, Hasher, read_sums};
 use super::contents::{Description, TREE};
 
+/// A transaction has the net change of all unsent epochs, so it lacks a row that has left its view again.
+pub const MEND_ROW: &str = "Change that row, or replace the view by one that cleans it up. The sink then goes on";
+
 /// The staged rows of one table, among which no key comes twice. All names are quoted.
+///
+/// A view that can have only one row has an empty key. Its old row is staged as deleted, and is known by all its values.
 pub struct Staged<'a> {
     pub table: &'a str,
     /// Its columns are `c0`, `c1` and so on, and then `is_deleted`.
     pub staging: &'a str,
     pub columns: Vec<String>,
     pub key: &'a [usize],
-    /// For the rows that need a `DELETE`: which of the key's columns are NULL. No unique index matches a NULL, so a row with
-    /// one is deleted even if it is only replaced. `None` for a snapshot, which deletes every row that it lacks.
-    pub deletions: Option<BTreeSet<Vec<bool>>>,
+    /// For the rows that are deleted or have a NULL in their key: which of the key's columns are NULL. `None` for a snapshot,
+    /// which deletes every row that it lacks.
+    pub null_patterns: Option<BTreeSet<Vec<bool>>>,
     /// Those that only an earlier sink has written. They get their defaults back.
     pub lost_columns: Vec<String>,
     pub description: &'a Description,
@@ -61,6 +66,9 @@ pub async fn apply(client: &Client, own_tables: &[String], tables: Vec<Staged<'_
             Ok(changes) => return Ok(changes),
             Err(error) => error,
         };
+        if error.downcast_ref().and_then(tokio_postgres::Error::code) == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) {
+            bail!("a value is too long for PostgreSQL. {MEND_ROW} ({error:#})");
+        }
         let Some(index) = violated_index(&error) else { return Err(error) };
         client.batch_execute("ROLLBACK TO staged").await?;
         let mut moves_more = false;
@@ -127,31 +135,68 @@ fn has_ended(step: &str) -> String {
     format!(" AND (SELECT count(*) FROM {step}) >= 0")
 }
 
+/// A relation with the rows of all these steps.
+fn union(steps: &[String]) -> String {
+    format!("(TABLE {}) AS steps", steps.join(" UNION ALL TABLE "))
+}
+
 impl Staged<'_> {
     fn same_key(&self, nulls: &[bool]) -> String {
+        if self.key.is_empty() {
+            return format!(" AND staged.is_deleted AND {}", self.have_same_values(0..self.columns.len()));
+        }
         String::from_iter(self.key.iter().zip(nulls).map(|(at, is_null)| match is_null {
             true => format!(" AND stored.{} IS NULL AND staged.c{at} IS NULL", self.columns[*at]),
             false => format!(" AND stored.{} = staged.c{at}", self.columns[*at]),
         }))
     }
 
-    /// Whether the row `staged` gives the row `stored` other values.
-    fn updates(&self) -> String {
+    /// Whether the unique index takes the new row `staged` for the row `stored`.
+    fn is_indexed_update(&self) -> String {
         format!("{} AND NOT staged.is_deleted{}", !self.key.is_empty(), self.same_key(&vec![false; self.key.len()]))
+    }
+
+    /// As that, for the rows that no index matches. A snapshot deletes and inserts those, since several may have their key.
+    /// So does any commit to a table with rules.
+    fn unindexed_updates(&self) -> Vec<String> {
+        let patterns = self.null_patterns.iter().flatten().filter(|_| !self.description.has_rules);
+        let of = |nulls: &Vec<bool>| match self.key {
+            [] => {
+                Some(format!("NOT staged.is_deleted AND {}", self.is_staged(&format!("true{}", self.same_key(nulls)))))
+            }
+            _ => nulls.contains(&true).then(|| format!("NOT staged.is_deleted{}", self.same_key(nulls))),
+        };
+        patterns.filter_map(of).collect()
+    }
+
+    fn updates(&self) -> impl Iterator<Item = String> {
+        self.unindexed_updates().into_iter().chain([self.is_indexed_update()])
+    }
+
+    fn is_staged(&self, condition: &str) -> String {
+        format!("EXISTS (SELECT FROM {} AS staged WHERE {condition})", self.staging)
     }
 
     /// What follows `USING` in each `DELETE` from the table `stored`.
     fn deletions(&self) -> Vec<String> {
-        let staging = self.staging;
         let of = |nulls: &Vec<bool>| {
-            let rows = if self.key.is_empty() || nulls.contains(&true) { "true" } else { "staged.is_deleted" };
-            format!("{staging} AS staged WHERE {rows}{}", self.same_key(nulls))
+            let goes = match (self.key, self.description.has_rules) {
+                (_, true) if nulls.contains(&true) => "true".to_owned(),
+                ([], false) => format!("NOT {}", self.is_staged("NOT is_deleted")),
+                _ => "staged.is_deleted".to_owned(),
+            };
+            format!("{} AS staged WHERE {goes}{}", self.staging, self.same_key(nulls))
         };
-        let is_staged = format!("EXISTS (SELECT FROM {staging} AS staged WHERE {})", self.updates());
-        match &self.deletions {
-            Some(deletions) => deletions.iter().map(of).collect(),
-            None => vec![format!("(SELECT) AS once WHERE NOT {is_staged}")],
+        match &self.null_patterns {
+            Some(patterns) => patterns.iter().map(of).collect(),
+            None => vec![format!("(SELECT) AS once WHERE NOT {}", self.is_staged(&self.is_indexed_update()))],
         }
+    }
+
+    /// Compares the texts of these columns in the rows `stored` and `staged`, since some types have no equality.
+    fn have_same_values(&self, columns: impl Iterator<Item = usize> + Clone) -> String {
+        let old = list(columns.clone(), |at| format!("stored.{}", self.columns[at]));
+        format!("ROW({old})::text = ROW({})::text", list(columns, |at| format!("staged.c{at}")))
     }
 }
 
@@ -163,7 +208,10 @@ impl<'a> Part<'a> {
             // Were one of them to go meanwhile, a row that a cascade deletes could pass for it.
             deleted.add(&hasher.checksum(client, &rows(rest + " FOR UPDATE OF stored")).await?, 1);
         }
-        let updated = hasher.checksum(client, &rows(format!("{staging} AS staged WHERE {}", staged.updates()))).await?;
+        let mut updated = Checksum::default();
+        for updates in staged.updates() {
+            updated.add(&hasher.checksum(client, &rows(format!("{staging} AS staged WHERE {updates}"))).await?, 1);
+        }
         Ok(Part { staged, deleted, updated, colliding: BTreeSet::new() })
     }
 
@@ -197,41 +245,62 @@ impl<'a> Part<'a> {
                 false => conditions += &has_ended(&statement.step(format!("{delete} RETURNING 1"))),
             }
         }
+        let not_if = |condition: &str| format!(" AND NOT EXISTS (SELECT FROM {table} AS stored WHERE {condition})");
+        let stays = self.staged.have_same_values(self.colliding.iter().copied());
         if !self.colliding.is_empty() {
-            let old = list(&self.colliding, |at| format!("stored.{}", columns[*at]));
-            let new = list(&self.colliding, |at| format!("staged.c{at}"));
-            let moves = format!("{} AND ROW({old})::text <> ROW({new})::text", self.staged.updates());
-            let others = description.writable_columns.iter().map(|name| escape_identifier(name));
-            let others = Vec::from_iter(others.filter(|name| !columns.contains(name) && !lost_columns.contains(name)));
-            let [others, kept] =
-                ["", "stored."].map(|of| String::from_iter(others.iter().map(|it| format!(", {of}{it}"))));
-            let gone = statement.step(format!(
-                "DELETE FROM {table} AS stored USING {staging} AS staged WHERE {moves} RETURNING {values}{kept}"
-            ));
-            conditions += &has_ended(&gone);
-            let back = statement.step(format!(
-                "INSERT INTO {table} ({names}{others}) OVERRIDING SYSTEM VALUE \
-                 SELECT * FROM {gone} WHERE true{conditions} RETURNING *"
-            ));
-            statement.sums.push(hasher.sums(&back));
-            conditions += &format!(" AND NOT EXISTS (SELECT FROM {table} AS stored WHERE {moves})");
+            conditions = self.add_moves(statement, &stays, conditions);
+        }
+        let resets = String::from_iter(lost_columns.iter().map(|name| format!(", {name} = DEFAULT")));
+        let (mut new_rows, mut is_new) = (Vec::new(), String::new());
+        for updates in self.staged.unindexed_updates() {
+            let assignments = list(0..columns.len(), |at| format!("{} = staged.c{at}", columns[at]));
+            new_rows.push(statement.step(format!(
+                "UPDATE {table} AS stored SET {assignments} FROM {staging} AS staged \
+                 WHERE {updates} AND {stays}{conditions} RETURNING stored.*"
+            )));
+            is_new += &not_if(&updates);
+        }
+        if !self.colliding.is_empty() {
+            is_new += &not_if(&format!("{} AND NOT {stays}", self.staged.is_indexed_update()));
         }
         let insert = format!(
             "INSERT INTO {table} AS stored ({names}) \
-             SELECT {values} FROM {staging} AS staged WHERE NOT is_deleted{conditions}"
+             SELECT {values} FROM {staging} AS staged WHERE NOT is_deleted{conditions}{is_new}"
         );
-        let new_rows = if !key.is_empty() {
+        let inserted = if !key.is_empty() {
             let assignments = list(columns, |name| format!("{name} = excluded.{name}"));
-            let resets = String::from_iter(lost_columns.iter().map(|name| format!(", {name} = DEFAULT")));
             let key = list(*key, |at| columns[*at].clone());
             format!("{insert} ON CONFLICT ({key}) DO UPDATE SET {assignments}{resets} RETURNING stored.*")
         } else if description.has_rules {
             statement.alone += &format!("{insert};");
-            format!("TABLE {table}")
+            let is_inserted = format!("NOT is_deleted AND {}", self.staged.have_same_values(0..columns.len()));
+            format!("SELECT * FROM {table} AS stored WHERE {}", self.staged.is_staged(&is_inserted))
         } else {
             format!("{insert} RETURNING stored.*")
         };
-        let new_rows = statement.step(new_rows);
-        statement.sums.push(hasher.sums(&new_rows));
+        new_rows.push(statement.step(inserted));
+        statement.sums.push(hasher.sums(&union(&new_rows)));
+    }
+
+    /// Deletes and puts back the updated rows, but for those that `stays` holds for. It does so after the steps that the
+    /// `conditions` wait for, and adds its own deletions to those.
+    fn add_moves(&self, statement: &mut Statement, stays: &str, mut conditions: String) -> String {
+        let Staged { table, staging, columns, lost_columns, description, hasher, .. } = &self.staged;
+        let others = description.writable_columns.iter().map(|name| escape_identifier(name));
+        let others = Vec::from_iter(others.filter(|name| !columns.contains(name) && !lost_columns.contains(name)));
+        let values = list(0..columns.len(), |at| format!("staged.c{at}"));
+        let kept = String::from_iter(others.iter().map(|name| format!(", stored.{name}")));
+        let gone = Vec::from_iter(self.staged.updates().map(|updates| {
+            statement.step(format!(
+                "DELETE FROM {table} AS stored USING {staging} AS staged WHERE {updates} AND NOT {stays} RETURNING {values}{kept}"
+            ))
+        }));
+        conditions.extend(gone.iter().map(|step| has_ended(step)));
+        let (names, gone) = ([&columns[..], &others].concat().join(", "), union(&gone));
+        let back = statement.step(format!(
+            "INSERT INTO {table} ({names}) OVERRIDING SYSTEM VALUE SELECT * FROM {gone} WHERE true{conditions} RETURNING *"
+        ));
+        statement.sums.push(hasher.sums(&back));
+        conditions
     }
 }

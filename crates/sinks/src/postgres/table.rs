@@ -1,6 +1,6 @@
 //! One table of a sink. Changes by key are copied to a temporary staging table, and applied from there in bulk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
 use std::mem::take;
 use std::pin::pin;
@@ -15,7 +15,7 @@ use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::apply::{Staged, apply, list};
+use super::apply::{MEND_ROW, Staged, apply, list};
 use super::checksum::Hasher;
 use super::contents::{Contents, Description, is_written_by_sinks};
 use super::types::{fits, write_field};
@@ -37,6 +37,8 @@ pub struct Table<'a> {
     spelled_key: Vec<usize>,
     /// The type as which each column is printed. The shortest text of a `real` would be another `double precision`.
     printed_types: Vec<Type>,
+    /// The type that each column had when it was checked, which the staging table has too.
+    checked_types: BTreeMap<String, String>,
     description: Description,
     /// As its receipt has them, or as the open transaction has made them.
     pub contents: Option<Contents>,
@@ -47,9 +49,9 @@ pub struct Table<'a> {
     has_staged: bool,
     /// Whether the open transaction replaces rows with a snapshot.
     replaces_rows: bool,
-    /// As [`Staged::lost_columns`] and [`Staged::deletions`].
+    /// As [`Staged::lost_columns`] and [`Staged::null_patterns`].
     lost_columns: Vec<String>,
-    deletions: BTreeSet<Vec<bool>>,
+    null_patterns: BTreeSet<Vec<bool>>,
 }
 
 /// Creates a table unless it exists, and tells whether it did.
@@ -71,6 +73,7 @@ impl<'a> Table<'a> {
             key: view.key.as_deref().filter(|_| is_keyed),
             spelled_key: Vec::new(),
             printed_types: visible(&view.columns).iter().map(|column| column.ty).collect(),
+            checked_types: BTreeMap::new(),
             description: Description::default(),
             contents: None,
             is_new: false,
@@ -78,7 +81,7 @@ impl<'a> Table<'a> {
             has_staged: false,
             replaces_rows: false,
             lost_columns: Vec::new(),
-            deletions: BTreeSet::new(),
+            null_patterns: BTreeSet::new(),
         };
         let all = 0..table.columns.len();
         let mut definition =
@@ -116,6 +119,7 @@ impl<'a> Table<'a> {
         let (table, mut missing) = (&self.name, Vec::from_iter(self.columns));
         for row in client.query(COLUMNS, &[table]).await? {
             let (name, found, is_required): (&str, &str, bool) = (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+            self.checked_types.insert(name.to_owned(), found.to_owned());
             if found.starts_with("text") || found.starts_with("character varying") {
                 let is_spelled = |at: &&usize| self.columns[**at].name == name && self.columns[**at].ty != Type::Text;
                 self.spelled_key.extend(self.key.into_iter().flatten().filter(is_spelled));
@@ -136,9 +140,13 @@ impl<'a> Table<'a> {
         missing.first().map_or(Ok(()), |column| Err(mismatch(format!("{table} has no column \"{}\"", column.name))))
     }
 
-    /// Looks at the table again, and fails if it would merge keys, or if a crash would empty it or its receipt.
+    /// Looks at the table again, and fails if its types have changed, it would merge keys, or a crash would empty it.
     pub async fn describe(&mut self, client: &Client, receipts: &str) -> Result<()> {
         self.description = Description::of(client, &self.name, receipts).await?;
+        for Column { name, .. } in self.columns {
+            let is_same = self.description.identity.types.get(name) == self.checked_types.get(name);
+            ensure!(is_same, "the column \"{name}\" of {} has been altered, and is checked again", self.name);
+        }
         let is_inexact = |at: &&usize| self.description.inexact_columns.contains(&self.columns[**at].name);
         if let Some(at) = self.key.into_iter().flatten().find(is_inexact) {
             let (column, table) = (self.column(*at), &self.name);
@@ -158,7 +166,7 @@ impl<'a> Table<'a> {
     /// Runs each statement on no rows.
     pub async fn try_statements(&mut self, client: &Client) -> Result<()> {
         self.copy(client).await?;
-        self.deletions.extend(self.key.map(|key| vec![false; key.len()]));
+        self.null_patterns.extend(self.key.map(|key| vec![false; key.len()]));
         let name = self.name.clone();
         let Some(staged) = self.end_writing(client).await? else { return Ok(()) };
         let applied = apply(client, &[name], vec![staged]).await.map(drop);
@@ -171,8 +179,12 @@ impl<'a> Table<'a> {
         })
     }
 
+    /// The columns by which a row is found.
     fn key_names(&self) -> Vec<String> {
-        self.key.into_iter().flatten().map(|at| self.columns[*at].name.clone()).collect()
+        match self.key.unwrap_or_default() {
+            [] => self.columns.iter().map(|column| column.name.clone()).collect(),
+            key => key.iter().map(|at| self.columns[*at].name.clone()).collect(),
+        }
     }
 
     fn hasher(&self) -> Hasher {
@@ -256,7 +268,6 @@ impl<'a> Table<'a> {
         if self.key.is_none() {
             ensure!(identity.is_same_table(&recorded.identity), complaint);
         } else if !identity.has_files_of(&recorded.identity) {
-            self.check_columns(client).await?;
             let (mut as_recorded, all) = (self.hasher(), format!("TABLE {}", self.name));
             for Column { name, ty } in self.columns {
                 // Others can write to the receipts, and only the name of a type that fits is safe within a query.
@@ -277,6 +288,7 @@ impl<'a> Table<'a> {
     }
 
     pub async fn write(&mut self, client: &Client, chunk: &Chunk<'_>) -> Result<()> {
+        let written = self.uncopied.len();
         for event in &chunk.events {
             if let Some((before, after)) = event.before.zip(event.after) {
                 let spelling = |at: usize, row| {
@@ -284,11 +296,18 @@ impl<'a> Table<'a> {
                     write_field(&value_at(&chunk.columns[at], row), chunk.types[at], &mut field);
                     field
                 };
-                if self.spelled_key.iter().any(|at| spelling(*at, before) != spelling(*at, after)) {
+                if self.key == Some(&[])
+                    || self.spelled_key.iter().any(|at| spelling(*at, before) != spelling(*at, after))
+                {
                     self.stage(chunk, before, true);
                 }
             }
             self.stage(chunk, event.row(), event.after.is_none());
+        }
+        if self.uncopied[written..].contains(&0) {
+            ensure!(self.key.is_none(), "a text for {} has a NUL, which PostgreSQL can't store. {MEND_ROW}", self.name);
+            // No statement could take an event back, so this is the only way to send the later ones.
+            self.uncopied = String::from_utf8(take(&mut self.uncopied))?.replace('\0', "\u{fffd}").into();
         }
         if self.uncopied.len() >= COPY_BYTES { self.copy(client).await } else { Ok(()) }
     }
@@ -302,7 +321,7 @@ impl<'a> Table<'a> {
             self.uncopied.push(if is_deleted { b't' } else { b'f' });
             let nulls = || key.iter().map(|at| chunk.columns[*at].is_null(row));
             if is_deleted || key.is_empty() || nulls().any(|is_null| is_null) {
-                self.deletions.insert(nulls().collect());
+                self.null_patterns.insert(nulls().collect());
             }
         } else {
             self.uncopied.pop();
@@ -328,13 +347,13 @@ impl<'a> Table<'a> {
             self.copy(client).await?;
         }
         let (replaces_rows, has_staged) = (take(&mut self.replaces_rows), take(&mut self.has_staged));
-        let (deletions, lost_columns) = (take(&mut self.deletions), take(&mut self.lost_columns));
+        let (null_patterns, lost_columns) = (take(&mut self.null_patterns), take(&mut self.lost_columns));
         Ok(self.key.filter(|_| has_staged || replaces_rows).map(|key| Staged {
             table: &self.name,
             staging: &self.staging,
             columns: (0..self.columns.len()).map(|at| self.column(at)).collect(),
             key,
-            deletions: (!replaces_rows).then_some(deletions),
+            null_patterns: (!replaces_rows).then_some(null_patterns),
             lost_columns,
             description: &self.description,
             hasher: self.hasher(),

@@ -224,6 +224,50 @@ def altered_values():
         send(cluster)
 
 
+def unindexed_keys():
+    """One view can have only one row, and the other has NULL in its key. The user has rows of her own, and remarks on the sink's."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        server.sql("".join(f"CREATE TABLE {name} (id INT UNIQUE, n INT UNIQUE, remark TEXT); INSERT INTO {name} VALUES (9, 9);" for name in ("one", "nulled")))
+        send(cluster, f"""CREATE MATERIALIZED VIEW one AS SELECT id, n FROM t WHERE id = 1;
+            CREATE MATERIALIZED VIEW nulled AS SELECT nullif(id, 1) AS id, min(n) AS n FROM t GROUP BY 1;
+            CREATE SINK s FROM one, nulled WITH ({postgres_options(server)}, snapshot = false)""", "INSERT INTO t VALUES (1, 1), (2, 2)")
+        server.sql("UPDATE one SET remark = 'mine' WHERE n = 1; UPDATE nulled SET remark = 'mine' WHERE n = 1")
+        for statement, rows in {
+            "UPDATE t SET n = 3 WHERE id = 1": "1|3|mine 9|9| 2|2| 9|9| |3|mine",
+            "UPDATE t SET n = 5 - n": "1|2|mine 9|9| 2|3| 9|9| |2|mine",
+            "DELETE FROM t": "9|9| 9|9|",
+        }.items():
+            send(cluster, statement)
+            equal(server.sql("TABLE one ORDER BY 1; TABLE nulled ORDER BY 1").split(), rows.split())
+
+
+def narrowed_column():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        cluster.run("CREATE MATERIALIZED VIEW w AS SELECT id, (n / 4.0)::numeric(9, 2) AS n FROM t")
+        send(cluster, *(f"CREATE SINK {it} FROM w WITH ({postgres_options(server, it)}, emit = '{it}')" for it in ("inserts", "changes")))
+        server.sql("ALTER TABLE inserts.w ALTER n TYPE NUMERIC(9); ALTER TABLE changes.w ALTER n TYPE NUMERIC(9)")
+        cluster.run("INSERT INTO t VALUES (1, 5)")
+        for name in ("inserts", "changes"):
+            comes_to(cluster, name, "waiting", "can't hold every")
+        server.sql("ALTER TABLE inserts.w ALTER n TYPE NUMERIC; ALTER TABLE changes.w ALTER n TYPE NUMERIC")
+        send(cluster)
+        equal(server.sql("TABLE inserts.w; TABLE changes.w").split(), ["1|1.25"] * 2)
+
+
+def unstorable_values():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        counts = "CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT {} AS line, count(*) FROM log GROUP BY 1"
+        cluster.run("CREATE TABLE log (line TEXT);" + counts.format("line"))
+        send(cluster, *(f"CREATE SINK {it} FROM w WITH ({postgres_options(server, it)}, emit = '{it}')" for it in ("inserts", "changes")))
+        clean = r"regexp_replace(line, '\x00', '', 'g')"
+        for line, words, mended in [("a\0b", "has a NUL", clean), ("z" + os.urandom(3000).hex(), "too long", f"left({clean}, 600)")]:
+            equal(cluster.send("log", [{"line": line}])[0], 200)
+            comes_to(cluster, "changes", "waiting", words)
+            send(cluster, counts.format(mended))
+        equal(server.sql("SELECT length(line) FROM changes.w ORDER BY 1").split(), ["2", "600"])
+        equal(server.sql(r"SELECT count(*) FROM inserts.w WHERE line = U&'a\FFFDb'"), "1")
+
+
 def ruled_tables():
     with Postgres() as server, cluster_with(workers=1) as cluster:
         create = f"CREATE SINK s FROM v, total WITH ({postgres_options(server)})"
@@ -441,6 +485,30 @@ def respelled_topic():
             send(cluster, "DROP MATERIALIZED VIEW IF EXISTS w CASCADE", view, f"CREATE SINK s FROM w WITH ({broker.options('w')})")
             for meaning in (bytes, lambda key: float(json.loads(key)["k"])):
                 equal(sum(map(bool, {meaning(key): value for _, key, value in broker.records("w")}.values())), rows)
+
+
+def reordered_key():
+    with Broker() as broker, Registry() as registry, cluster_with(workers=1) as cluster:
+        def create(key):
+            view = f"DROP MATERIALIZED VIEW IF EXISTS w CASCADE; CREATE MATERIALIZED VIEW w AS SELECT {key}, count(*) FROM t GROUP BY 1, 2"
+            return f"""DROP SINK IF EXISTS json; DROP SINK IF EXISTS avro; {view}; CREATE SINK json FROM w WITH ({broker.options('json')});
+                CREATE SINK avro FROM w WITH ({broker.options('avro')}, format = 'avro', schema_registry = '{registry.url}')"""
+
+        create_topics(broker, 5, "json", "avro")
+        send(cluster, "INSERT INTO t SELECT id, id FROM generate_series(1, 20) AS s(id)", create("n / 5 AS a, n % 5 AS b"))
+        send(cluster, create("n % 5 AS b, (n / 5)::bigint AS a"))
+        equal([len({(key[5:], partition) for key, partition in partitions_of_keys(broker, topic)}) for topic in ("json", "avro")], [20, 20])
+        refused(cluster, create("n % 5 AS b, n / 5 * 1.0 AS a"), "42804", "other partitions")
+
+
+def respelled_key():
+    with Broker() as broker, cluster_with(workers=1) as cluster:
+        create_topics(broker, 5, "w")
+        send(cluster, f"""CREATE TABLE u (k NUMERIC PRIMARY KEY); CREATE MATERIALIZED VIEW w AS TABLE u;
+            CREATE SINK s FROM w WITH ({broker.options('w')})""")
+        send(cluster, *(f"DELETE FROM u; INSERT INTO u SELECT (id || '.{digits}')::numeric FROM generate_series(1, 20) AS s(id)" for digits in (5, 50)))
+        placed = partitions_of_keys(broker, "w")
+        equal((len(placed), len({(float(json.loads(key)["k"]), partition) for key, partition in placed})), (40, 20))
 
 
 def more_partitions():
