@@ -186,6 +186,11 @@ impl Catalogs {
         Ok(version)
     }
 
+    /// The version of a recent epoch, if the store still has it and answers.
+    pub async fn earlier(&self, wanted: CatalogRef) -> Option<Version> {
+        timeout(CATALOG_WAIT_MAX, self.read(wanted)).await.ok()?.ok()
+    }
+
     /// Reads any version that the log still names from the store.
     pub async fn read(&self, wanted: CatalogRef) -> Result<Version, NoCatalog> {
         let extent = wanted.extent.ok_or(NoCatalog::Unreadable(wanted.version))?;

@@ -39,6 +39,8 @@ pub(crate) struct Origin {
     pub fed_tables: Vec<TableId>,
     /// Each [`crate::LivePlan::row_filter_id`].
     pub row_filters: Box<[freshet_protocol::row_filters::RowFilterId]>,
+    /// Each [`crate::LivePlan::claims_id`].
+    pub claims: Box<[freshet_protocol::row_filters::RowFilterId]>,
     /// The subqueries of her policies.
     pub subqueries: Box<[Followed]>,
     /// Whether their rows have changed since her views and queries were planned.
@@ -114,6 +116,7 @@ impl Origin {
             unfit,
             fed_tables: Vec::new(),
             row_filters: Box::default(),
+            claims: Box::default(),
             subqueries: Box::default(),
             has_new_members: false,
         };

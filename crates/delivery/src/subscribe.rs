@@ -167,6 +167,7 @@ impl Shared {
         }
 
         let row_filters = plans.iter().filter_map(|plan| plan.row_filter_id).collect();
+        let claims = plans.iter().filter_map(|plan| plan.claims_id).collect();
         let mut sources = Vec::new();
         for (name, id) in views {
             let filtered = plans.iter().position(|plan| plan.definition.name == name).map(|at| plans.remove(at));
@@ -215,7 +216,7 @@ impl Shared {
             Followed { name, channel, live, filter: Filter::default() }
         };
         let mut origin = Origin::new(interest, queried, subscribed, underlying, unfit, version);
-        origin.row_filters = row_filters;
+        (origin.row_filters, origin.claims) = (row_filters, claims);
         origin.subqueries = subqueries.into_iter().map(follow).collect();
         Ok(Resolved::Following(followed.into(), origin.into()))
     }

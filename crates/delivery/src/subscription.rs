@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::{Failure, ViewError};
+use freshet_protocol::results::{Failure, Source, ViewError};
 use freshet_protocol::row_filters::RowFilterId;
 use freshet_protocol::{Epoch, Name, PublicEpoch};
 use freshet_uplink::watch;
@@ -469,13 +469,21 @@ impl Subscription {
         at.catalog.version >= defined_in && self.followed.iter().all(is_readable)
     }
 
-    /// Whether one who comes back with this epoch holds the rows that it has there.
-    fn are_her_rows_known(&self, at: &Sealed) -> bool {
-        // She may have read a query over `now()` at any moment of a rest.
-        let is_ambiguous = at.may_rest && self.all_followed().flat_map(|it| &it.live).any(|live| live.follows_time());
-        let has_same_filters =
-            self.row_filters().iter().all(|filter| self.shared.uplink.cluster().has_served(*filter, at));
-        !is_ambiguous && has_same_filters && self.is_readable_at(at)
+    /// Whether one who comes back with this epoch holds the rows that it has there. She says nothing but the epoch, so that
+    /// takes that every message and reply which may have named it to her had those rows.
+    fn are_her_rows_known(&self, epoch: Epoch) -> bool {
+        let cluster = || self.shared.uplink.cluster();
+        let Some(at) = cluster().at_or_before(epoch) else { return false };
+        let is_ambiguous = |followed: &Followed| {
+            let follows_time = followed.live.as_ref().is_some_and(|live| live.follows_time());
+            let source = followed.live.as_ref().map_or(Source::View(followed.channel.id), |it| it.definition().source);
+            // She may have read a query over `now()` at any moment of a rest.
+            follows_time && at.may_rest || cluster().disowned.has_doubt(epoch, source, follows_time)
+        };
+        !self.followed.iter().any(is_ambiguous)
+            && self.row_filters().iter().all(|filter| cluster().has_served(*filter, &at))
+            && !self.origin.iter().flat_map(|it| &it.claims).any(|claims| cluster().has_served_other(*claims, &at))
+            && self.is_readable_at(&at)
     }
 
     fn row_filters(&self) -> &[RowFilterId] {
@@ -518,8 +526,7 @@ impl Subscription {
             Position::Stranded(least) => Box::pin(self.hand_over_or_snapshot(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
-                let sealed = self.shared.uplink.cluster().at_or_before(epoch);
-                let is_known = sealed.is_some_and(|at| self.are_her_rows_known(&at));
+                let is_known = self.are_her_rows_known(epoch);
                 self.position = if is_known { Position::Resumed(epoch) } else { Position::Stranded(epoch) };
                 Step::Again
             }

@@ -193,8 +193,9 @@ impl Planner for Subscriber {
                     };
                     grant.may_read_relation(catalog, select.source.into())?;
                     let id = grant.claims_filter_id(catalog, (sql, parameters), &select);
+                    let claims_id = id.and_then(|_| grant.claims_id((select.source, sql)));
                     let plan = compile(&grant, &budget, &version, name.clone(), select)?;
-                    plans.push(Ok(LivePlan { row_filter_id: id.or(plan.row_filter_id), ..plan }));
+                    plans.push(Ok(LivePlan { row_filter_id: id.or(plan.row_filter_id), claims_id, ..plan }));
                 }
                 let read = plans.iter().flatten().map(|plan| plan.definition.source);
                 for (number, subquery) in grant.policy_subqueries(catalog, read).into_iter().enumerate() {
@@ -253,6 +254,7 @@ fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, sele
     Ok(LivePlan {
         memory: Some(memory),
         row_filter_id: row_filter.as_ref().and_then(|_| grant.row_filter_id(&version.catalog, source)),
+        claims_id: None,
         definition: Definition { name, columns, key, plan, source, row_filter },
         query,
         declared,

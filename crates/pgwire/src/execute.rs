@@ -1,11 +1,7 @@
 //! Runs a portal: a statement with its parameters and, once it has begun, the rows that it has left.
 
-use std::time::Duration;
-
-use freshet_delivery::Interest;
-use freshet_gateway::{LiveSql, Outcome};
+use freshet_gateway::Outcome;
 use freshet_plan::Column;
-use freshet_protocol::PublicEpoch;
 use freshet_sql::{Control, Directive, Parameter, Statement};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
@@ -22,8 +18,6 @@ const PORTALS_MAX: usize = 16;
 /// The most bytes in all of a connection's portals, counting statements and parameters. Two of the largest messages
 /// fit.
 const PORTAL_BYTES_MAX: usize = 17 * 1024 * 1024;
-/// The longest interval that a subscription's `every_ms` can ask for.
-const EVERY_MAX: Duration = Duration::from_secs(3600);
 
 pub struct Portal {
     tag: &'static str,
@@ -184,25 +178,8 @@ impl Connection {
                 Outcome::Done { .. } => unreachable!("{} gives rows", statement.tag()),
             };
         };
-        let live = |query: &Statement| LiveSql {
-            name: "query".into(),
-            sql: query.sql().into(),
-            parameters: parameters.to_vec(),
-            time_zone: self.session.settings.zone_name(),
-            search_path: self.session.settings.search_path(),
-        };
-        let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
-        let view = self.subscribed_name(subscribe).await?;
-        let interest = Interest {
-            planner: None,
-            views: if queries.is_empty() { vec![view] } else { Vec::new() },
-            after: subscribe.after.map(PublicEpoch),
-            wants_snapshot: false,
-            every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
-            filters: subscribe.filters.clone(),
-            time_zone: self.session.settings.zone_name(),
-        };
-        let subscribing = self.front.gateway.subscribe(&self.grant, interest, queries);
+        let subscribing =
+            super::subscribe::open((&self.front.gateway, &self.grant, &self.session.settings), subscribe, parameters);
         Ok(Cursor::of_subscription(unless_cancelled(&self.cancel, &mut self.wire, subscribing).await?))
     }
 

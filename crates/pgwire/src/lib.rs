@@ -10,6 +10,7 @@ mod execute;
 mod extended;
 
 mod startup;
+mod subscribe;
 mod transfer;
 mod values;
 mod wire;

@@ -129,34 +129,6 @@ impl Connection {
         self.wire.send(CopyDone::new()).await.map(|()| sent)
     }
 
-    /// The name in the newest catalog of the view that a `SUBSCRIBE` names. One that resumes means the view that the
-    /// `search_path` found at its epoch.
-    pub(super) async fn subscribed_name(&mut self, subscribe: &freshet_sql::Subscribe) -> Result<String> {
-        let version = self.front.gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?;
-        let (catalog, path) = (&version.catalog, self.session.settings.search_path());
-        let name = freshet_sql::resolve_name(catalog, &path, &subscribe.view).map_err(Error::from)?;
-        // A cut name may have meant another view in an earlier epoch, so only the whole one can be resumed.
-        let Some(after) = subscribe.after else { return Ok(catalog.whole_name(&name).to_owned()) };
-        let in_schema = |schema: &String| freshet_plan::qualified_name(schema, &subscribe.view);
-        let found = catalog.find(&name);
-        for earlier in path.0.iter().map(in_schema).take_while(|it| found.is_none() || *it != name) {
-            let mut drops = catalog.dropped.iter().filter(|it| it.name == earlier);
-            if drops.any(|it| self.front.gateway.uplink.public(version.epoch_of(it.dropped)).0 > after) {
-                return Ok(earlier);
-            }
-            let Some(former) = catalog.former_names.get(&earlier) else { continue };
-            if found.is_none() {
-                return Ok(earlier);
-            }
-            // The catalog does not say when a view gave a name up.
-            if found != Some(freshet_plan::Relation::View(former.view)) {
-                let message = format!("\"{}\" may have meant a view of another schema at that epoch", subscribe.view);
-                return Err(refusal("42P09", message).hint("Write the name with its schema.").into());
-            }
-        }
-        Ok(name)
-    }
-
     pub async fn copy_in(&mut self, table: &str, columns: &[String], format: &CopyFormat) -> Result<u64> {
         let mut copy_in = self.session.begin_copy(table, columns).await?;
         let (gateway, format, columns) = (self.front.gateway.clone(), format.clone(), copy_in.columns.clone());

@@ -62,6 +62,8 @@ pub enum Request {
     /// Two replicas have given different changes of this view or keyed table, so every team is to stop it. The gateway
     /// repeats this until the status shows that.
     Disagreement(crate::results::Failure),
+    /// It is answered once this is in the log, and all gateways have been sent a [`Notice::Disowned`].
+    Disown(Ticket, crate::disowned::Disowned),
 }
 
 /// From `epoch` on, a table has every change that its source had at the time `as_of`, by the epochs' clock.
@@ -424,6 +426,8 @@ pub enum Notice {
     CaughtUp(Vec<(TableId, CaughtUp)>),
     /// On connecting, all that is known. Afterwards, whatever a gateway tells.
     FilterUses(Vec<crate::row_filters::FilterUse>),
+    /// On connecting, all that the log has. Afterwards, each addition.
+    Disowned(crate::disowned::Disowned),
 }
 
 /// What only one gateway can know, and every gateway's status must show.

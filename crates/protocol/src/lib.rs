@@ -8,6 +8,7 @@ pub mod author;
 pub mod backlog;
 pub mod bundle;
 pub mod control;
+pub mod disowned;
 pub mod engine;
 pub mod fork;
 pub mod gateway;

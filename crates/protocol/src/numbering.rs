@@ -18,8 +18,8 @@ use crate::{Epoch, PublicEpoch, Timestamp};
 const GAP_MAX_IF_BEHIND: i64 = 1_000_000_000;
 /// A restore makes the epochs themselves leap by at least this much, which is years of a cluster's epochs.
 pub const RESTORE_LEAP_MIN: u64 = 1_000_000_000;
-/// No client has a reason to wait for an epoch that is this far ahead, which is hours away at the least.
-const WAITING_MAX: u64 = 10_000_000;
+/// A subscriber waits for an epoch that is at most this far ahead, which is under a minute away.
+const WAITING_MAX: u64 = 100;
 
 /// The gaps in the public numbers, oldest first. It never changes for an epoch that has been sealed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,14 +67,19 @@ impl Numbering {
         }
     }
 
-    /// As [`Numbering::epoch`], for the number that a subscriber holds. No gap may be missing up to the `newest` epoch.
+    /// As [`Numbering::epoch`], for the number that a subscriber holds. No gap may be missing up to the `newest` epoch,
+    /// and this cluster must not have told her a later one.
     ///
-    /// A number that is far ahead is another cluster's: a younger one's, or that of the original of a restored one. It counts
-    /// as one in the gap that the restore has left, or else as one from before the first epoch.
+    /// So a later number is another cluster's: a younger one's, or that of the original of a restored one. If it is near, it
+    /// counts as one in a gap just before its own epoch. Otherwise it counts as one in the gap that the restore has left, or
+    /// else as one from before the first epoch.
     pub fn held_epoch(&self, public: PublicEpoch, newest: Epoch) -> Result<Epoch, Epoch> {
         let epoch = self.epoch(public)?;
-        let is_far_ahead = epoch.0.saturating_sub(newest.0) > WAITING_MAX;
-        if is_far_ahead { Err(self.last_before_restore(newest).unwrap_or_default()) } else { Ok(epoch) }
+        match epoch.0.saturating_sub(newest.0) {
+            0 => Ok(epoch),
+            1..=WAITING_MAX => Err(Epoch(epoch.0 - 1)),
+            _ => Err(self.last_before_restore(newest).unwrap_or_default()),
+        }
     }
 
     /// The last epoch of the backup that the cluster was last restored from. A gap and a leap follow it.
@@ -112,8 +117,9 @@ mod tests {
             numbering.skip(Epoch(last), 1 << 40);
             numbering.skip(Epoch(last + RESTORE_LEAP_MIN), 7);
             assert_eq!(numbering.held_epoch(far, newest), Err(Epoch(last)));
-            let soon = Epoch(newest.0 + 1000);
-            assert_eq!(numbering.held_epoch(numbering.public(soon), newest), Ok(soon));
+            let held =
+                [0, 1, 1000].map(|ahead| numbering.held_epoch(numbering.public(Epoch(newest.0 + ahead)), newest));
+            assert_eq!(held, [Ok(newest), Err(newest), Err(Epoch(last))]);
         }
     }
 

@@ -57,8 +57,13 @@ impl FilterUses {
 
     /// Whether the reader had this filter at the epoch of this time, and no other.
     pub fn was_only(&self, id: RowFilterId, time: Timestamp, newest: Timestamp) -> bool {
+        newest.since(time) < MEMORY && self.covers(id, time) && !self.had_other(id, time)
+    }
+
+    /// Whether the reader is known to have had another filter than this at the epoch of this time.
+    pub fn had_other(&self, id: RowFilterId, time: Timestamp) -> bool {
         let hers = self.by_id.range(RowFilterId { filter: 0, ..id }..=RowFilterId { filter: u64::MAX, ..id });
-        newest.since(time) < MEMORY && hers.map(|(id, _)| *id).filter(|id| self.covers(*id, time)).eq([id])
+        hers.map(|(other, _)| *other).any(|other| other != id && self.covers(other, time))
     }
 
     /// All of them, in lists that each fit into a message.

@@ -1,6 +1,6 @@
 //! What a statement can depend on beside the catalog: its session.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use freshet_plan::{Catalog, Column, Plan, Reader, Relation, Type, Value};
 use freshet_protocol::Timestamp;
@@ -23,6 +23,10 @@ pub struct Environment<'a> {
     pub may_write: &'a dyn Fn(&str) -> bool,
     /// The session's client, whose claims a query may ask for.
     pub reader: Reader<'a>,
+    /// Whether a statement that was planned has asked for them.
+    pub reads_claims: Cell<bool>,
+    /// The latest time that such a statement may read `FOR SYSTEM_TIME AS OF`.
+    pub latest_past: Cell<Option<Timestamp>>,
     /// What the defaults of a write read as `now()`, and what makes their random UUIDs.
     pub now: Timestamp,
     pub random_uuid: fn() -> Value,
@@ -40,6 +44,8 @@ impl Default for Environment<'_> {
             may_read: &|_| true,
             may_write: &|_| true,
             reader: Reader::default(),
+            reads_claims: Cell::default(),
+            latest_past: Cell::default(),
             now: Timestamp(0),
             statement_time: None,
             random_uuid: || Value::Null,
@@ -96,6 +102,7 @@ impl Environment<'_> {
                 let syntax = syntax::parse_statement(statement.sql())?;
                 let plan = |binder: &mut Binder| statement::plan(context, binder, &syntax);
                 let command = binder.with_settled_parameters(statement.sql(), &syntax, plan)?;
+                self.reads_claims.update(|earlier| earlier || context.reads_claims.get());
                 let inferred =
                     if let Parameters::Inferred(types) = &binder.parameters { types.clone() } else { Vec::new() };
                 Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), binder.into_reads()))

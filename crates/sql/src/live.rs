@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation};
+use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation, SearchPath, qualified_name};
 use freshet_protocol::results::Source;
 use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::keywords::Keyword;
@@ -93,6 +93,15 @@ pub fn bind_live(
     };
     let zone = Zone::stored(statement.time_zone());
     on_large_stack(|| in_time_zone(&zone, || with_either_typing(&Parameters::Given(parameters), bind)))
+}
+
+/// The name by which a live query reads its relation, unless it writes that with a schema.
+pub fn unqualified_relation(statement: &Statement) -> Option<String> {
+    // No schema can be written that has this name.
+    let (schema, mut catalog) = ("\u{1}".repeat(64), Catalog::default());
+    catalog.schemas.insert(schema.clone(), 0);
+    let named = named_relation(&catalog, &statement.clone().with_search_path(SearchPath(vec![schema.clone()])))?;
+    Some(named.strip_prefix(&qualified_name(&schema, ""))?.to_owned())
 }
 
 /// The name of the relation that a live query reads. It is found even if [`bind_live`] refuses the query.

@@ -43,6 +43,7 @@ pub struct Cluster {
     problems: BTreeMap<Name, (Problems, Instant)>,
     pub(crate) caught_up: History,
     pub(crate) filter_uses: FilterUses,
+    pub disowned: freshet_protocol::disowned::Disowned,
 }
 
 #[derive(Debug)]
@@ -131,6 +132,11 @@ impl Cluster {
     /// Whether its reader is known to have got the rows of this epoch through this filter.
     pub fn has_served(&self, filter: RowFilterId, at: &Sealed) -> bool {
         self.filter_uses.was_only(filter, at.time, self.newest().unwrap_or_default().time)
+    }
+
+    /// Whether its reader is known to have got rows of this epoch through another filter than this.
+    pub fn has_served_other(&self, filter: RowFilterId, at: &Sealed) -> bool {
+        self.filter_uses.had_other(filter, at.time)
     }
 
     pub(crate) fn add_filter_uses(&mut self, uses: &[FilterUse]) {

@@ -336,6 +336,11 @@ impl Uplink {
         Epoch(self.last_statement.load(SeqCst))
     }
 
+    /// As [`Request::Disown`].
+    pub async fn disown(&self, disowned: freshet_protocol::disowned::Disowned) -> Result<(), Unanswered> {
+        self.request_epoch(move |ticket| Request::Disown(ticket, disowned)).await.map(drop)
+    }
+
     /// As [`Request::Unskipped`].
     pub async fn unskipped_epoch(&self) -> Result<Epoch, Unanswered> {
         self.request_epoch(Request::Unskipped).await

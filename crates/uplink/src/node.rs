@@ -209,6 +209,7 @@ impl Node {
                 cluster.add_filter_uses(&uses);
                 false
             })),
+            Notice::Disowned(more) => self.cluster.send_modify(|cluster| cluster.disowned.add(&more)),
             Notice::Placement { replica, generation, epoch, names, owners } => {
                 self.questions_of(replica.clone()).set_owners(generation, owners.clone());
                 let placement = Placement { epoch, names, owners }.into();

@@ -88,6 +88,10 @@ impl Leader {
                 self.filter_uses.add(&uses, self.ledger.sealed().time);
                 self.notify_all(&Notice::FilterUses(uses));
             }
+            Request::Disown(ticket, disowned) => {
+                self.disowned.push(disowned);
+                self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed)));
+            }
             Request::Disagreement(failure) => {
                 for crew in self.crews.values_mut().filter(|crew| crew.id.twin == Twin::A) {
                     crew.steering.demand_stop(failure.clone());
@@ -130,6 +134,7 @@ impl Leader {
     fn welcome(&mut self, now: Instant, peer: &Peer) {
         self.notify([peer], &Notice::Numbering(self.ledger.numbering.clone()));
         self.notify([peer], &Notice::CaughtUp(self.sealer.caught_up.list(&self.ledger)));
+        self.notify([peer], &Notice::Disowned(self.ledger.disowned.clone()));
         self.filter_uses.lists().into_iter().for_each(|uses| self.notify([peer], &Notice::FilterUses(uses)));
         if let Some(time) = self.timekeeper.times(now) {
             self.notify([peer], &Notice::Time(time));

@@ -84,6 +84,8 @@ pub struct Leader {
     pub merged: Option<Merged>,
     /// For the next entry, as in [`Record::Drain`].
     drains: Vec<u64>,
+    /// For the next entry.
+    disowned: Vec<freshet_protocol::disowned::Disowned>,
     leading_since: Instant,
     ticked: Instant,
     proposed: Instant,
@@ -143,6 +145,7 @@ impl Leader {
             page: None,
             merged: None,
             drains: Vec::new(),
+            disowned: Vec::new(),
             timings: Timings::default(),
             leading_since: now,
             ticked: now,
@@ -349,6 +352,7 @@ impl Leader {
 
     fn entry(&mut self, now: Instant, mut records: Vec<Record>) -> Entry {
         records.extend(self.drains.drain(..).map(Record::Drain));
+        records.extend(self.disowned.drain(..).map(Record::Disowned));
         records.extend(self.slow_store.map(Record::SlowStore));
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.is_altering = records.iter().any(|it| matches!(it, Record::Seal(seal) if seal.tables.is_some()));
@@ -396,6 +400,7 @@ impl Leader {
                     }
                 }
                 Record::Replica(name, record) => self.crew_committed(now, name, record),
+                Record::Disowned(more) => self.notify_all(&freshet_protocol::gateway::Notice::Disowned(more.clone())),
                 Record::Paged(_)
                 | Record::Merged(_)
                 | Record::Yielding(_)

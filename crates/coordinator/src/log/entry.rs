@@ -57,7 +57,8 @@ impl Entry {
                 | Record::Interrupted
                 | Record::SlowStore(_)
                 | Record::Skipped(_)
-                | Record::Drain(_) => {}
+                | Record::Drain(_)
+                | Record::Disowned(_) => {}
             }
         }
         extents.iter().map(|extent| extent.object).chain(segments).collect()
@@ -82,6 +83,8 @@ pub enum Record {
     Skipped(u64),
     /// The worker with this incarnation is to hand its vnodes over and leave.
     Drain(u64),
+    /// Replies are about to name these epochs beside other rows than theirs.
+    Disowned(freshet_protocol::disowned::Disowned),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

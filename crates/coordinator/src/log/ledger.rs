@@ -79,6 +79,7 @@ pub struct Ledger {
     pub former_late_rows: u64,
     /// See [`Seal::window`].
     pub window: u64,
+    pub disowned: freshet_protocol::disowned::Disowned,
 }
 
 /// Once a table has got nothing but times from the future for this long, its watermark trails the present by as much. That is
@@ -233,6 +234,7 @@ impl Ledger {
                     self.drained_workers.push_front(*incarnation);
                     self.drained_workers.truncate(DRAINED_WORKERS_MAX);
                 }
+                Record::Disowned(more) => self.disowned.add(more),
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
                     let workers = self.replicas().flat_map(|replica| &replica.members.workers);

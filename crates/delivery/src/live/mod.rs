@@ -102,6 +102,8 @@ pub struct LivePlan {
     pub definition: Definition,
     /// Of its row filter, if her next token may give her another.
     pub row_filter_id: Option<freshet_protocol::row_filters::RowFilterId>,
+    /// Of her claims, if it reads those itself. A `SELECT` of hers with others may have given her the rows that she resumes with.
+    pub claims_id: Option<freshet_protocol::row_filters::RowFilterId>,
     /// Compiled from the definition.
     pub query: Query,
     /// As [`freshet_plan::Table::declared`].

@@ -55,6 +55,7 @@ impl Planner for WholeViews {
                 relations: vec![Relation::View(id)],
                 vacated_name: None,
                 row_filter_id: None,
+                claims_id: None,
                 memory: None,
             }
         };

@@ -1,4 +1,6 @@
 //! Tells whether two JWTs of one subject see the same rows. See [`freshet_protocol::row_filters`].
+//!
+//! JWTs without a subject can't be told from each other's renewals, so they all count as one subject's.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -11,6 +13,9 @@ use freshet_sql::{LiveSelect, Parameter};
 use freshet_uplink::Uplink;
 
 use super::{Grant, PolicyInputs};
+
+/// The claims that differ between a JWT and its renewal.
+const RENEWED_CLAIMS: [&str; 4] = ["exp", "iat", "nbf", "jti"];
 
 impl Grant {
     /// `None` unless she has a JWT. It does not depend on the rows of her policies' subqueries, which a subscription follows.
@@ -25,9 +30,10 @@ impl Grant {
         let role = self.reader().filter(|_| !unfolded.is_empty()).map(|reader| reader.role);
         let subqueries = Vec::from_iter(self.policy_subqueries(catalog, [source]).into_iter().map(|it| it.plan));
         let filter = hasher.hash_one((folded, subqueries, named, role));
-        // Without a subject, those with other filters can't be told from other people.
-        let subject = if claims.subject.is_empty() { Err(filter) } else { Ok(&claims.subject) };
-        Some(RowFilterId { reader: hasher.hash_one((subject, source, catalog.defined_in(source.into()))), filter })
+        Some(RowFilterId {
+            reader: hasher.hash_one((&claims.subject, source, catalog.defined_in(source.into()))),
+            filter,
+        })
     }
 
     /// As [`Grant::row_filter_id`], for a live query that reads her claims itself. Its plan is then part of the filter.
@@ -37,29 +43,37 @@ impl Grant {
         (sql, parameters): (&str, &[Parameter]),
         select: &LiveSelect,
     ) -> Option<RowFilterId> {
-        let claims = self.claims.as_ref().filter(|_| select.reads_claims)?;
-        let of_policies = self.row_filter_id(catalog, select.source)?;
+        let of_policies = self.row_filter_id(catalog, select.source).filter(|_| select.reads_claims)?;
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         let filter = hasher.hash_one((of_policies.filter, &select.plan));
-        let nameless = claims.subject.is_empty().then_some(filter);
-        Some(RowFilterId {
-            reader: hasher.hash_one((of_policies.reader, nameless, sql, format!("{parameters:?}"))),
-            filter,
-        })
+        Some(RowFilterId { reader: hasher.hash_one((of_policies.reader, sql, format!("{parameters:?}"))), filter })
     }
 
     /// Tells all gateways through which filters a query has read this epoch, since she may follow from there.
-    /// Without a subject, that would only vouch for other people's rows.
     pub(crate) fn share_filter_uses(&self, uplink: &Uplink, catalog: &Catalog, sources: &[Source], epoch: Epoch) {
-        if self.claims.as_ref().is_none_or(|claims| claims.subject.is_empty()) {
-            return;
-        }
         let is_stored = |source: Source| catalog.defined_in(source.into()).is_some();
         let filtered = sources.iter().filter(|source| is_stored(**source) && self.has_row_filter(catalog, **source));
-        let ids = Vec::from_iter(filtered.filter_map(|source| self.row_filter_id(catalog, *source)));
-        let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
-        sealed.into_iter().for_each(|at| uplink.share_filter_uses(&ids, at.time));
+        filtered.filter_map(|source| self.row_filter_id(catalog, *source)).for_each(|id| share(uplink, id, epoch));
     }
+
+    /// Stands for the filter of any query of this relation that reads her claims itself. A `SELECT` has another plan, and
+    /// may have another text, than the live query that follows on from it.
+    pub(crate) fn claims_id(&self, (source, sql): (Source, &str)) -> Option<RowFilterId> {
+        let (claims, hasher) = (self.claims.as_ref()?, BuildHasherDefault::<DefaultHasher>::new());
+        let mut lasting: BTreeMap<String, serde_json::Value> = serde_json::from_str(&claims.json).unwrap_or_default();
+        lasting.retain(|claim, _| !RENEWED_CLAIMS.contains(&claim.as_str()) || has_word(sql, claim));
+        Some(RowFilterId { reader: hasher.hash_one((&claims.subject, source)), filter: hasher.hash_one(lasting) })
+    }
+
+    /// As [`Grant::share_filter_uses`], for such a `SELECT`.
+    pub(crate) fn share_use_of_claims(&self, uplink: &Uplink, query: (Source, &str), epoch: Epoch) {
+        self.claims_id(query).into_iter().for_each(|id| share(uplink, id, epoch));
+    }
+}
+
+fn share(uplink: &Uplink, id: RowFilterId, epoch: Epoch) {
+    let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
+    sealed.into_iter().for_each(|at| uplink.share_filter_uses(&[id], at.time));
 }
 
 fn has_word(text: &str, word: &str) -> bool {

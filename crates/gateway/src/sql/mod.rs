@@ -22,6 +22,7 @@ mod pools;
 mod reader;
 mod replaced;
 mod replan;
+mod reply;
 mod rights;
 mod rows;
 mod scan;
@@ -128,6 +129,8 @@ pub struct Session {
     /// Tells its writes from those of others.
     writer: WriterId,
     kept: Option<KeptSnapshot>,
+    /// Of the last statement, if that was a query.
+    footprint: reply::Footprint,
 }
 
 pub enum Outcome {
@@ -157,6 +160,7 @@ impl Gateway {
             is_in_doubt: false,
             writer: rand::random(),
             kept: None,
+            footprint: Default::default(),
         }
     }
 }
@@ -175,6 +179,7 @@ impl Session {
     /// Runs one statement, as far as its first rows.
     pub async fn run(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         self.check_not_failed(Some(statement))?;
+        self.footprint = Default::default();
         // As in PostgreSQL, `statement_timeout` does not cut a commit short.
         if let Some(control) = statement.control() {
             self.grant.is_valid()?;
@@ -344,7 +349,7 @@ impl Session {
         let (version, catalog, statement, parameters) =
             (&schema.stored, schema.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
-        let reader = grant.clone();
+        let (reader, sql) = (grant.clone(), running.statement().get().map_or("", Statement::sql));
         let bind = move |environment: &Environment| {
             let (mut command, named) = environment.bind_with_reads(catalog.catalog(), &statement, &parameters)?;
             permit(&reader, catalog.catalog(), &command)?;
@@ -352,7 +357,7 @@ impl Session {
                 catalog.resolve_views(plan);
                 catalog.check_copied(plan)?;
             }
-            Ok((command, named))
+            Ok((command, named, environment.reads_claims.get(), environment.latest_past.get()))
         };
         self.transaction.check_unaltered(&version.catalog)?;
         let own_time = if self.transaction.now.is_some() { Some(gateway.stamp().await?) } else { None };
@@ -362,9 +367,11 @@ impl Session {
             _ => {}
         }
         let times = (self.transaction.now.unwrap_or_default(), own_time);
-        let ((command, named), settings) = running.compute(move || in_session(&grant, settings, times, bind)).await?;
+        let ((command, named, reads_claims, latest_past), settings) =
+            running.compute(move || in_session(&grant, settings, times, bind)).await?;
         self.lend_now(running, schema, &command, own_time.is_none());
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
+            self.check_history(schema, plan, latest_past <= own_time)?;
             self.check_readable(schema, plan).await?;
             self.check_plain_views(schema, named)?;
         }
@@ -373,10 +380,16 @@ impl Session {
                 if self.transaction.needs_newest && tag == "SELECT" && self.settings.snapshot().is_none() {
                     self.sync().await?;
                 }
+                self.note_footprint(running, schema, &select.plan);
+                let by_claims =
+                    if reads_claims { select::stored_sources(&select.plan, version) } else { Default::default() };
                 let rows = match tag {
                     "SELECT" => self.query(running, schema, select, self.min_epoch).await?,
                     _ => self.select(running, schema, select, self.min_epoch).await?,
                 };
+                for (source, _) in by_claims {
+                    self.grant.share_use_of_claims(&gateway.uplink, (source, sql), rows.epoch);
+                }
                 // A query that fails does not change a setting with `set_config`.
                 self.settings.take_values(settings);
                 rows
@@ -427,6 +440,8 @@ fn in_session<T>(
         may_read: &|name| grant.may_read(name).is_ok(),
         may_write: &|name| grant.may_ingest(name).is_ok(),
         reader: grant.reader().unwrap_or_default(),
+        reads_claims: Default::default(),
+        latest_past: Default::default(),
         now,
         statement_time,
         random_uuid: freshet_formats::random_uuid,

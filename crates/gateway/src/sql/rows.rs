@@ -6,8 +6,9 @@ use arrow::array::AsArray;
 use freshet_limits::Claim;
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
-use freshet_rows::{BATCH_ROWS_MAX, Batch};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, key_hash};
 
+use super::Running;
 use super::scan::Scan;
 use super::select::Stop;
 use crate::{Error, Result};
@@ -88,6 +89,21 @@ impl Rows {
             }
         }
         Ok(())
+    }
+
+    /// A hash of the rows that have been found and not taken, whatever their order.
+    pub(super) async fn digest(&self, running: &Running) -> Result<u64> {
+        let (batches, types) = (self.ready.clone(), Vec::from_iter(self.columns.iter().map(|column| column.ty)));
+        let add_up = move || {
+            let (codec, mut sum) = (Codec::rows(&types), 0u64);
+            for batch in batches {
+                for (row, count) in codec.encode(&batch.columns, batch.len()).iter().zip(batch.counts.iter()) {
+                    sum = sum.wrapping_add(key_hash(row).wrapping_mul(*count as u64));
+                }
+            }
+            Ok(sum)
+        };
+        running.compute(add_up).await
     }
 
     /// Returns false if the scan had ended before.

@@ -53,17 +53,8 @@ impl Session {
         self.commit().await
     }
 
-    /// Commits the transaction whose last statement has begun to give these rows. That runs to its end first, since its
-    /// error must undo the transaction.
-    async fn commit_after(&mut self, mut rows: super::Rows) -> Result<super::Rows> {
-        rows.find_all().await?;
-        self.commit().await?;
-        rows.epoch = self.min_epoch;
-        Ok(rows)
-    }
-
     /// The request's queries still have the values of `SET LOCAL`, and its `now()`.
-    async fn commit_keeping_settings(&mut self) -> Result<()> {
+    pub(super) async fn commit_keeping_settings(&mut self) -> Result<()> {
         let (settings, now) = (self.settings.clone(), self.transaction.now);
         self.commit().await?;
         self.transaction.now = now;
@@ -94,7 +85,7 @@ impl Session {
     fn needs_commit(&self, schema: &Schema, command: &Command) -> bool {
         let (catalog, written) = (schema.catalog(), &self.transaction.tables);
         let Command::Select(select) = command else { return matches!(command, Command::Explain(_)) };
-        if self.uncommitted_history(schema, &select.plan).is_some() {
+        if self.uncommitted_history(schema, &select.plan, false).is_some() {
             return true;
         }
         let resumes = self.transaction.ddl.iter().flat_map(|ddl| ddl.statements()).any(Statement::resumes);
@@ -152,6 +143,9 @@ impl Session {
             };
         }
         if self.transaction.is_empty() {
+            if let Outcome::Rows(rows) = &outcome {
+                self.vouch_for_time(rows).await?;
+            }
             return Ok(outcome);
         }
         if self.settings.is_in_transaction() {
@@ -162,7 +156,9 @@ impl Session {
         match outcome {
             // A client passes the reply's epoch on, to read what the request has written.
             Outcome::Done { rows, .. } => self.commit().await.map(|()| Outcome::Done { epoch: self.min_epoch, rows }),
-            Outcome::Rows(rows) => Ok(Outcome::Rows(Box::pin(self.commit_after(*rows)).await?.into())),
+            Outcome::Rows(rows) => {
+                Ok(Outcome::Rows(Box::pin(self.commit_after(&statements[*position], *rows)).await?.into()))
+            }
         }
     }
 }

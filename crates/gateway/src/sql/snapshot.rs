@@ -215,7 +215,7 @@ impl Session {
     ) -> Result<Rows> {
         let min_epoch = min_epoch.max(self.first_timely_epoch(running, schema, &select.plan).await?);
         let (settings, version) = (&self.settings, &schema.stored);
-        if !settings.is_repeatable_read() || settings.snapshot().is_some() {
+        if !settings.is_repeatable_read() || settings.snapshot().is_some() || self.transaction.pinned.is_some() {
             return self.select(running, schema, select, min_epoch).await;
         }
         // The query may take longer than the workers keep its epoch unasked.
@@ -260,7 +260,8 @@ impl Session {
     ) -> Result<Rows> {
         let (version, overlays) = (&schema.stored, self.overlays(running, schema, &select.plan));
         let Some((epoch, kept)) = self.snapshot() else {
-            return running.select(version, (select, overlays), min_epoch, None, None).await;
+            let pinned = self.transaction.pinned.clone().filter(|at| at.catalog.version == version.catalog.version);
+            return running.select(version, (select, overlays), min_epoch, pinned, None).await;
         };
         let mut read = Vec::from_iter(stored_sources(&select.plan, version).into_iter().map(|(source, _)| source));
         read.extend(running.grant().policy_subqueries(&version.catalog, read.clone()).iter().map(|it| it.source));

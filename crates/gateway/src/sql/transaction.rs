@@ -38,6 +38,8 @@ pub(super) struct Transaction {
     pub ddl: Option<Ddl>,
     /// See [`super::now`].
     pub now: Option<Timestamp>,
+    /// The epoch that its queries are to read, while that has the newest catalog and the workers keep it.
+    pub pinned: Option<freshet_protocol::gateway::Sealed>,
     /// After an error within `BEGIN`, it can only be rolled back.
     pub is_failed: bool,
     /// Whether its next query must first learn the newest epoch. A query after a write sees all that was acknowledged
@@ -285,15 +287,20 @@ impl Session {
         Ok(count)
     }
 
-    /// A transaction with DDL stays with the catalog that it began from. This fails if a table that the plan reads is no
-    /// longer as that has it, since its newer rows could then not be read. It also fails for an [`Session::uncommitted_history`].
-    pub(super) async fn check_readable(&self, schema: &Schema, plan: &Plan) -> Result<()> {
-        if let Some(name) = self.uncommitted_history(schema, plan) {
+    /// Fails for an [`Session::uncommitted_history`].
+    pub(super) fn check_history(&self, schema: &Schema, plan: &Plan, is_past: bool) -> Result<()> {
+        if let Some(name) = self.uncommitted_history(schema, plan, is_past) {
             let message =
                 format!("the history of \"{name}\" lacks this transaction's changes until they are committed");
             let error = freshet_sql::Error::new(freshet_sql::Condition::NOT_IN_PREREQUISITE_STATE, message);
             return Err(Error::from(error).hint("Read it FOR SYSTEM_TIME before those changes, or after COMMIT."));
         }
+        Ok(())
+    }
+
+    /// A transaction with DDL stays with the catalog that it began from. This fails if a table that the plan reads is no
+    /// longer as that has it, since its newer rows could then not be read.
+    pub(super) async fn check_readable(&self, schema: &Schema, plan: &Plan) -> Result<()> {
         if self.transaction.ddl.is_none() {
             return Ok(());
         }
@@ -305,13 +312,13 @@ impl Session {
     }
 
     /// A table whose history the plan reads, and which the transaction has written or given that history. A version begins
-    /// at the time of its commit, which nobody knows yet.
-    pub(super) fn uncommitted_history<'a>(&self, schema: &'a Schema, plan: &Plan) -> Option<&'a str> {
+    /// at the time of its commit, which nobody knows yet. So a write does not matter if each time that is read `is_past`.
+    pub(super) fn uncommitted_history<'a>(&self, schema: &'a Schema, plan: &Plan, is_past: bool) -> Option<&'a str> {
         sources(plan).into_iter().find_map(|(source, _)| {
             let Source::Late(id) = source else { return None };
             let table = schema.catalog().tables.get(&id).filter(|table| table.history.is_some())?;
             let is_new = schema.stored.catalog.tables.get(&id).is_some_and(|stored| stored.history.is_none());
-            (is_new || self.transaction.tables.contains_key(&id)).then_some(&table.name[..])
+            (is_new || !is_past && self.transaction.tables.contains_key(&id)).then_some(&table.name[..])
         })
     }
 

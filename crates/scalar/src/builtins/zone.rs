@@ -16,7 +16,8 @@ use crate::calendar::{self, DAY, SECOND, if_finite};
 use crate::error::quoted;
 use crate::eval::kernel::{Any, AnyArray, Float8, Interval, Parsed, Text, Timestamp, VarNumeric, Word};
 use crate::eval::output::InZone;
-use crate::{BigDecimal, Code, Error, Result, parse_in, print_in};
+use crate::text::{check_zones, parse_with_any_zone};
+use crate::{BigDecimal, Code, Error, Result, print, print_in};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "utc_to_local"(zone: Parsed<Zone>, at: Timestamp) -> Timestamp = zone.to_local(at)?;
@@ -25,6 +26,10 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "date_trunc in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
     partial "least truncated to"(field: Word<Field>, start: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.least_truncated_to(field, start)?;
     partial "checked zone"(zone: Parsed<CheckedZone>) -> Text = zone.0.clone();
+    partial "checked zones"(texts: Any) -> Any = check_zones(&print(&texts.0, texts.1)).map(|()| texts.0)?;
+    // The instant is in an array, since it may be NULL.
+    partial "nullif in zone"(local: Timestamp, unless: AnyArray, zone: Parsed<Zone>) -> Timestamp =
+        (unless.values().next() != Some(Value::Int(zone.to_utc(local)?))).then_some(local);
     partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
     partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> VarNumeric =
         field.of_timestamp(zone.to_local_for(field, at)?)?.map(BigDecimal::from);
@@ -158,7 +163,7 @@ impl Zone {
     pub(crate) fn cast(&self, value: Value, from: Type, to: Type) -> Result<Value> {
         Ok(match (value, from, to) {
             (Value::Null, ..) => Value::Null,
-            (Value::Text(text), ..) => parse_in(&text, to, self)?,
+            (Value::Text(text), ..) => parse_with_any_zone(&text, to, self)?,
             (value, _, Type::Text) => Value::Text(print_in(&value, from, self)),
             (Value::Bytes(bytes), Type::Array(element), Type::Array(target)) => {
                 let items =

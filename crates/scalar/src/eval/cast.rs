@@ -16,8 +16,8 @@ use crate::calendar::{self, DAY};
 use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::oid::{named_oid, split_named_oid};
 use crate::text::json::print_jsonb;
-use crate::text::{decimal, float4, float8, parse_as_released};
-use crate::{BigDecimal, Code, Decimal, Result, parse, print};
+use crate::text::{decimal, float4, float8, parse_as_released, parse_with_any_zone};
+use crate::{BigDecimal, Code, Decimal, Result, Zone, parse, print};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
@@ -42,7 +42,7 @@ pub(super) fn cast(call: &Call) -> Operand {
 }
 
 pub(crate) fn revised(call: &Call) -> Operand {
-    convert(call, parse)
+    convert(call, |text, ty| parse_with_any_zone(text, ty, Zone::utc()))
 }
 
 fn convert(call: &Call, parse: impl Fn(&str, Type) -> Result<Value> + Copy) -> Operand {

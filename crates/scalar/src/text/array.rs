@@ -5,7 +5,7 @@ use freshet_rows::array::{self, List, interruptible};
 use freshet_rows::jsonb::Kind;
 
 use super::json::JsonText;
-use super::{from_json, parse_in, print_in};
+use super::{from_json, parse_with_any_zone, print_in};
 use crate::error::quoted;
 use crate::{Code, Error, Result, Zone};
 
@@ -56,7 +56,8 @@ pub fn array_items(text: &str) -> Result<Vec<Option<String>>> {
 }
 
 pub(super) fn parse_array(text: &str, element: Element, zone: &Zone) -> Result<Vec<u8>> {
-    let value = |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_in(&item, element.ty(), zone));
+    let value =
+        |item: Option<String>| item.map_or(Ok(Value::Null), |item| parse_with_any_zone(&item, element.ty(), zone));
     Ok(array::of_values(element, interruptible(array_items(text)?.into_iter()).map(value).collect::<Result<Vec<_>>>()?))
 }
 

@@ -27,7 +27,7 @@ pub fn timestamp(text: &str) -> Result<i64> {
 /// Parses a `timestamptz`, and returns it in microseconds since 1970. A text without a zone is in UTC.
 #[inline]
 pub fn timestamptz(text: &str) -> Result<i64> {
-    usual_timestamp(text.as_bytes()).map_or_else(|| Syntax::Current.timestamptz(text), Ok)
+    usual_timestamp(text.as_bytes()).map_or_else(|| super::check_zones(text).and(Syntax::Current.timestamptz(text)), Ok)
 }
 
 /// Which texts are read, and how.

@@ -15,6 +15,7 @@ pub fn expression(shown: &Expr, column: &dyn Fn(usize) -> String) -> String {
         ExprKind::Call(function, args) if original(function) != *function => {
             expression(&Expr::call(original(function), args.clone(), shown.ty), column)
         }
+        ExprKind::Call(Function::Named(name), args) if name == "checked zones" => operand(&args[0], column),
         ExprKind::Call(Function::Cast, args) => format!("{}::{}", operand(&args[0], column), type_name(shown.ty)),
         ExprKind::Call(function @ Function::Named(name), args) if infix(function).is_none() => {
             format!("{name}({})", list(args))

@@ -96,6 +96,25 @@ pub fn from_json(json: JsonText, ty: Type) -> Result<Value> {
 
 /// Like [`parse`], but a `timestamptz` whose text has no zone is taken to be in `zone`.
 pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
+    if matches!(ty, Type::TimestampTz | Type::Array(Element::TimestampTz)) {
+        check_zones(text)?;
+    }
+    parse_with_any_zone(text, ty, zone)
+}
+
+/// Fails unless the zones in the text of a `timestamptz`, or of an array of them, are [checked](Zone::checked) ones.
+pub(crate) fn check_zones(text: &str) -> Result<()> {
+    // Only a POSIX rule can fail, and that has a comma.
+    if !text.contains(',') {
+        return Ok(());
+    }
+    let times = array_items(text).unwrap_or_else(|_| vec![Some(text.to_owned())]);
+    let mut zones = times.iter().flatten().filter_map(|time| time.trim_ascii().rsplit_once(' ')?.1.parse().ok());
+    zones.try_for_each(|zone| Zone::checked(zone).map(drop))
+}
+
+/// Like [`parse_in`], but without [`check_zones`], as the casts in stored plans read a text.
+pub(crate) fn parse_with_any_zone(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
     Ok(match ty {
         Type::Bool => Value::Bool(boolean(text)?),
         Type::Int2 => Value::Int(integer::<i16>(text, ty)?.into()),
@@ -111,7 +130,9 @@ pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
         Type::Date => Value::Int(date(text)?.into()),
         Type::Time => Value::Int(time(text)?),
         Type::Timestamp => Value::Int(timestamp(text)?),
-        Type::TimestampTz if zone.is_utc() || datetime::has_zone(text) => Value::Int(timestamptz(text)?),
+        Type::TimestampTz if zone.is_utc() || datetime::has_zone(text) => {
+            Value::Int(datetime::Syntax::Current.timestamptz(text)?)
+        }
         Type::TimestampTz => Value::Int(zone.to_utc(timestamp(text)?)?),
         Type::Json => JsonText::new(text).map(|_| Value::Bytes(text.into()))?,
         Type::Jsonb => Value::Bytes(json::jsonb(text)?),

@@ -154,6 +154,10 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
     let item = |ty| if let Type::Array(element) = ty { element.ty() } else { ty };
     let reads_time = item(expr.ty) == Type::Text && (is_instant(item(ty)) || item(ty) == Type::Time);
     let function = if reads_time { Function::Named("cast v2".to_owned()) } else { Function::Cast };
+    let expr = match (expr.ty, reads_time && item(ty) == Type::TimestampTz) {
+        (texts, true) => Expr::call(Function::Named("checked zones".to_owned()), vec![expr], texts),
+        (_, false) => expr,
+    };
     let cast = zoned_cast(&expr, ty).unwrap_or_else(|| Expr::call(function, vec![expr], ty));
     Some(match literal.then(|| constant(&cast)) {
         Some(Ok(value)) => Ok(Expr::literal(value, ty)),

@@ -164,8 +164,9 @@ fn nullif(value: Expr, unless: Expr) -> Result<Expr> {
     };
     if matches!((value.ty, unless.ty), (Date | Timestamp, TimestampTz)) && !is_in_utc() {
         // A local time that the clocks skip would not come back from its instant.
-        let null = Expr::literal(Value::Null, value.ty);
-        return super::case(vec![(binary("=", value.clone(), unless)?, null)], Some(value));
+        let (ty, unless) = (value.ty, super::nested::array(vec![unless])?);
+        let args = vec![cast(value, Timestamp)?, unless, zone_argument()];
+        return cast(Expr::call(Function::Named("nullif in zone".to_owned()), args, Timestamp), ty);
     }
     let (value, unless) = comparable(value, unless)?;
     let ty = value.ty;

@@ -111,3 +111,15 @@ async fn swap_to_plain_view_discards_history() {
         .await;
     link.gets(SWAP, "55000").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_view_takes_renamed_views_name() {
+    let (_scene, link) = start().await;
+    link.run(&format!("CREATE VIEW prod.newer {TOTAL}; COMMIT; ALTER MATERIALIZED VIEW prod.total RENAME TO old"))
+        .await;
+    link.gets(&format!("CREATE VIEW prod.total {TOTAL}"), "55000").await;
+    link.gets("ALTER VIEW prod.newer RENAME TO total", "55000").await;
+    link.gets("CREATE VIEW prod.total AS TABLE prod.old; TABLE prod.total", "7").await;
+    link.run("ALTER MATERIALIZED VIEW prod.old RENAME TO older").await;
+    link.run(&format!("CREATE VIEW prod.old WITH (history = 'discard') {TOTAL}")).await;
+}

@@ -6,6 +6,7 @@ mod clocks;
 mod cluster;
 mod connections;
 mod constraints;
+mod cursors;
 mod hidden_rows;
 mod history;
 mod ingest;

@@ -199,3 +199,15 @@ async fn sql_file_with_byte_order_mark_fails() {
     let cluster = Cluster::start("\u{feff}CREATE TABLE t (n INT)").await;
     assert_eq!(cluster.select("\u{feff}SELECT '\u{feff}'", 0).await, json!([["\u{feff}"]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_is_refused_after_a_write() {
+    let scene =
+        Scene::start("CREATE TABLE t (id INT PRIMARY KEY) WITH (history = '1 day'); INSERT INTO t VALUES (1)").await;
+    let link = scene.administrator().await;
+    let past = format!("t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '{}'", link.ask("SELECT now()").await);
+    link.run("INSERT INTO t VALUES (2)").await;
+    link.gets(&format!("BEGIN; DELETE FROM t; INSERT INTO t SELECT * FROM {past}; COMMIT; TABLE t"), "1").await;
+    let both = format!("SELECT * FROM {past} a, t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '3000-01-01' b");
+    link.gets(&format!("BEGIN; DELETE FROM t; {both}"), "55000").await;
+}

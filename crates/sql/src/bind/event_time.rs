@@ -83,6 +83,14 @@ impl Binder<'_> {
             Ok(bound)
         })?;
 
+        if let Some(session) = self.context.environment {
+            let time = match scalar::fold(bound.clone()).kind {
+                freshet_plan::ExprKind::Literal(freshet_plan::Value::Int(time)) => time,
+                _ => i64::MAX,
+            };
+            session.latest_past.update(|latest| latest.max(Some(freshet_protocol::Timestamp(time))));
+        }
+
         let mut versions = table.rel;
         let keys = key.iter().map(|column| versions.defines[*column].expr()).collect();
         let head = Vec::from_iter(

@@ -234,6 +234,8 @@ impl Binder<'_> {
         let environment = self.context.environment.map(|it| Environment {
             settings: it.settings.clone(),
             evaluate: &|_| Ok(Vec::new()),
+            reads_claims: Default::default(),
+            latest_past: Default::default(),
             ..*it
         });
         let trial = Rc::new(RefCell::new(Trial { indexes: indexes.clone(), tells_uses_apart, ..Trial::default() }));

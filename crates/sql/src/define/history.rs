@@ -156,9 +156,8 @@ impl Definer<'_> {
                 at_stake.insert(table, name.to_owned());
             }
         }
-        // An earlier request may have vacated a name that has no subscribers: that of a plain view, or one in a renamed schema.
-        for (name, (old, _)) in before.vacated_names.iter().filter(|(name, _)| !before.former_names.contains_key(*name))
-        {
+        // An earlier request may have vacated the name. Queries go by its next bearer, of whichever kind that is.
+        for (name, (old, _)) in &before.vacated_names {
             let name = name.trim_start_matches(LAPSED);
             let (Relation::View(old), Some(&new)) = (*old, self.names.get(name)) else { continue };
             let read = after.relations_behind([new]);

@@ -285,13 +285,13 @@ impl<'a> Definer<'a> {
         }
 
         let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
+        let (discards_history, options) = history::split_option(&create.options)?;
         Condition::INVALID_PARAMETER
-            .unless(create.materialized || create.options.is_empty(), "a plain view has no option but timezone")?;
+            .unless(create.materialized || options.is_empty(), "a plain view has no option but timezone and history")?;
         crate::error::refuse(
             !create.materialized && without_emit_clause(&create.query).is_some(),
             "EMIT ON WINDOW CLOSE in a plain view",
         )?;
-        let (discards_history, options) = history::split_option(&create.options)?;
         let pools = pools::of_new_view(&options, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
         let (named, time_zone) = (self.catalog.version, time_zone(create, statement)?);

@@ -12,6 +12,7 @@ const STRICT: &[&str] = &[
     "age",
     "cast in zone",
     "cast v2",
+    "checked zones",
     "date_bin",
     "date part",
     "date_trunc",
@@ -30,8 +31,16 @@ const STRICT: &[&str] = &[
 ];
 
 /// Functions that have a value whenever their arguments have.
-const ALWAYS_VALUED: &[&str] =
-    &["- v2", "add in zone", "cast in zone", "cast v2", "date_bin", "date_trunc", "date_trunc in zone"];
+const ALWAYS_VALUED: &[&str] = &[
+    "- v2",
+    "add in zone",
+    "cast in zone",
+    "cast v2",
+    "checked zones",
+    "date_bin",
+    "date_trunc",
+    "date_trunc in zone",
+];
 
 /// The arguments of which any one, if NULL, makes the expression NULL.
 fn strict_args(expr: &Expr) -> &[Expr] {

@@ -31,6 +31,8 @@ fn session_zone_arithmetic() {
         ("SELECT age(TIMESTAMPTZ '2027-10-31 01:10Z', '2027-10-31 00:50Z')", "-00:40:00"),
         ("SELECT nullif(plain - INTERVAL '10 hours', zoned) FROM t WHERE id = 2", "2027-03-28 02:30:00"),
         ("SELECT count(nullif(plain, zoned)) FROM t", "0"),
+        ("SELECT count(nullif(plain::date, nullif(zoned, zoned))) FROM t", "2"),
+        ("SELECT count(nullif(plain::date, date_trunc('day', zoned))) FROM t", "0"),
         ("SELECT now() - localtimestamp", "00:00:00"),
         ("SELECT age(plain, zoned) FROM t WHERE id = 2", "00:00:00"),
         ("SELECT date_bin('1 day', zoned, TIMESTAMP '2027-01-01')::text FROM t WHERE id = 1", "2027-03-27 00:00:00+01"),
@@ -135,7 +137,16 @@ fn posix_zone_that_changes_at_the_new_year_is_refused() {
     let zones = [("AAA0BBB,J200/0,J1/0:30", false), ("AAA5BBB,J365/22,J100", false), ("AAA0BBB,J200/0,J2/0:30", true)];
     for (zone, is_taken) in zones {
         assert_eq!(freshet_sql::zone_name(zone).is_ok(), is_taken, "{zone}");
-        for call in ["at AT TIME ZONE #", "date_trunc('day', at, #)"] {
+        let written = format!("2023-12-31 23:55 {zone}");
+        assert_eq!(freshet_scalar::text::timestamptz(&written).is_ok(), is_taken, "{zone}");
+        assert_eq!(freshet_scalar::parse(&written, freshet_plan::Type::TimestampTz).is_ok(), is_taken, "{zone}");
+        for call in [
+            "at AT TIME ZONE #",
+            "date_trunc('day', at, #)",
+            "('2023-12-31 23:55 ' || #)::timestamptz",
+            "ARRAY['2023-12-31 23:55 ' || #]::timestamptz[]",
+            "('{\"2023-12-31 23:55 ' || # || '\"}')::timestamptz[]",
+        ] {
             for argument in ["name", &format!("'{zone}'")] {
                 let rows = format!("(VALUES (TIMESTAMP '2023-12-31 23:55', '{zone}'), (NULL, 'UTC')) t (at, name)");
                 let query = format!("SELECT {} FROM {rows}", call.replace('#', argument));
@@ -182,5 +193,25 @@ fn an_outdated_view_is_built_again_unless_that_loses_rows() {
         let (&new, view) = catalog.views.iter().next().unwrap();
         assert_eq!((catalog.is_outdated(new), view.columns.len()), (!is_rebuilt, 2));
         assert!(!freshet_sql::define(&mut catalog, &resume).unwrap());
+    }
+}
+
+#[test]
+fn nested_nullif_doubles() {
+    let (mut local, environment) = (Local::new(1, 0), Environment::default());
+    environment.settings.borrow_mut().start_with("timezone", "Europe/Oslo").unwrap();
+    let nest = |first: &str, step: &str| (0..40).fold(first.to_owned(), |inner, _| step.replace('#', &inner));
+    for (value, expected) in [
+        (nest("plain", "nullif(#, zoned + (id - 1) * INTERVAL '1 hour')"), "2027-03-28 12:30:00"),
+        (nest("plain::date", "nullif(#, zoned)") + " - plain::date", "0,0"),
+    ] {
+        let rows =
+            "(SELECT *, CASE id WHEN 2 THEN ARRAY[id] END AS list, CASE id WHEN 3 THEN ARRAY[id] END AS none FROM t) t";
+        let query = format!("{TIMES} SELECT string_agg(({value})::text, ',') FROM {rows}");
+        let Command::Select(select) = environment.bind(local.catalog(), &parse(&query).unwrap()[0], &[]).unwrap()
+        else {
+            panic!("{query}")
+        };
+        assert_eq!(local.run_once(&select.plan).unwrap(), [[Value::Text(expected.into())]]);
     }
 }

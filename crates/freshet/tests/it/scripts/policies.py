@@ -476,6 +476,31 @@ def renewals():
                 admin("INSERT INTO t VALUES (1, 1), (2, 2)")
                 assert next(subscribe(new, views=view, after=held))["type"] == kind, (condition, change, has_other_tab)
     live_query_over_claims_and_resume_from_select()
+    select_over_claims_mixes_rows()
+    jwt_without_subject_mixes_rows()
+
+
+def select_over_claims_mixes_rows():
+    """Her other tab has the live query already, and her SELECT is spelled otherwise."""
+    old, new, interest = sign(sub="bo", port=1), sign(sub="bo", port=2), {"query.q": f"SELECT * FROM t WHERE {OWN_PORT}"}
+    other_tab = subscribe(new, **interest)
+    next(other_tab)
+    admin("DELETE FROM t")
+    held = call(old, "/v1/sql", f"SELECT id, port FROM t WHERE {OWN_PORT} ORDER BY id")[1]["epoch"]
+    admin("INSERT INTO t VALUES (1, 1), (2, 2)")
+    assert next(subscribe(new, after=held, **interest))["type"] == "snapshot"
+
+
+def jwt_without_subject_mixes_rows():
+    for interest in [{"views": "v0"}, {"query.q": f"SELECT * FROM t WHERE {OWN_PORT}"}]:
+        for port, kind in [(1, "delta"), (2, "snapshot")]:
+            old, new = sign(sub=None, port=1), sign(sub=None, port=port)
+            colleague = subscribe(new, **interest)
+            next(colleague)
+            admin("DELETE FROM t; COMMIT; TABLE v0")
+            held = next(subscribe(old, **interest))["epoch"]
+            admin("INSERT INTO t VALUES (1, 1), (2, 2)")
+            assert next(subscribe(new, after=held, **interest))["type"] == kind, (interest, port)
 
 
 def live_query_over_claims_and_resume_from_select():
