@@ -1,5 +1,7 @@
 //! Runs a portal: a statement with its parameters and, once it has begun, the rows that it has left.
 
+use std::sync::{Arc, Mutex};
+
 use freshet_gateway::Outcome;
 use freshet_plan::Column;
 use freshet_sql::{Control, Directive, Parameter, Statement};
@@ -19,14 +21,19 @@ const PORTALS_MAX: usize = 16;
 /// fit.
 const PORTAL_BYTES_MAX: usize = 17 * 1024 * 1024;
 
+/// The columns that the client was last told of, for a prepared statement or any of its portals. JDBC describes only the
+/// first portal, and reads the rows of all later ones by that.
+pub type Told = Arc<Mutex<Option<Vec<Column>>>>;
+
 pub struct Portal {
     tag: &'static str,
     pub state: State,
     /// The format codes of the result's columns. See [`is_binary`].
     pub formats: Vec<i16>,
-    /// The columns that the client was told of when it described the statement, unless it has since described the
-    /// portal itself.
+    /// What [`Portal::told`] was when the portal was made, unless the client has since described the portal itself.
     pub promised: Option<Vec<Column>>,
+    /// That of its statement.
+    pub told: Told,
     /// Whether the portal outlives its transaction, as with `WITH HOLD`.
     pub is_held: bool,
     /// The [stretch](freshet_sql::Settings::stretch) of the session in which it was made.
@@ -54,7 +61,16 @@ pub fn gives_rows(statement: &Statement) -> bool {
 
 impl Portal {
     pub fn new(tag: &'static str, state: State) -> Portal {
-        Portal { tag, state, formats: Vec::new(), promised: None, is_held: false, stretch: 0, bytes: 0 }
+        Portal {
+            tag,
+            state,
+            formats: Vec::new(),
+            promised: None,
+            told: Told::default(),
+            is_held: false,
+            stretch: 0,
+            bytes: 0,
+        }
     }
 
     pub fn bound(statement: Statement, parameters: Vec<Parameter>) -> Portal {
@@ -136,6 +152,7 @@ impl Connection {
             }
             _ => return self.wire.send(NoData::new()).await,
         };
+        *portal.told.lock().unwrap() = Some(columns.clone());
         self.send_columns(&columns, &portal.formats).await
     }
 

@@ -12,7 +12,7 @@ use pgwire::messages::extendedquery::{
 
 use super::connection::Connection;
 use super::cursor::feed_columns;
-use super::execute::{Portal, State, is_binary};
+use super::execute::{Portal, State, Told, is_binary};
 use super::wire::Result;
 use super::{refusal, values};
 
@@ -29,8 +29,7 @@ pub struct Prepared {
     oids: Vec<u32>,
     /// Those that the client gave.
     declared: Vec<u32>,
-    /// The columns that the client was told of.
-    promised: Option<Vec<Column>>,
+    told: Told,
 }
 
 impl Prepared {
@@ -61,7 +60,7 @@ impl Connection {
             statement: statements.pop(),
             oids: parse.type_oids.clone(),
             declared: parse.type_oids,
-            promised: None,
+            told: Told::default(),
         };
         let held: usize =
             self.prepared.iter().chain([(&name, &prepared)]).map(|(name, it)| name.len() + it.size()).sum();
@@ -110,7 +109,8 @@ impl Connection {
         };
         portal.bytes = prepared.size() + bytes;
         portal.formats = bind.result_column_format_codes;
-        portal.promised = prepared.promised.clone();
+        portal.promised.clone_from(&prepared.told.lock().unwrap());
+        portal.told = prepared.told.clone();
         self.add_portal(bind.portal_name.unwrap_or_default(), portal)?;
         self.wire.send(BindComplete::new()).await
     }
@@ -159,7 +159,7 @@ impl Connection {
         }
         let columns = self.infer(&name).await?;
         let prepared = self.prepared.get_mut(&name).expect("it was just described");
-        prepared.promised = Some(columns.clone());
+        *prepared.told.lock().unwrap() = Some(columns.clone());
         self.wire.send(ParameterDescription::new(prepared.oids.clone())).await?;
         if columns.is_empty() { self.wire.send(NoData::new()).await } else { self.send_columns(&columns, &[]).await }
     }
