@@ -3,8 +3,9 @@
 //! Their state can't be rewritten, and a view over a retention would lose rows if it were built again. So they are only noted in
 //! [`Catalog::outdated`]. The gateways then build those again that lose nothing by it.
 
-use freshet_plan::{Bound, Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Op, Plan, Type};
-use freshet_protocol::ViewId;
+use std::collections::BTreeSet;
+
+use freshet_plan::{Bound, Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Op, Plan, Type, Value};
 
 use crate::finite_times::is_time;
 use crate::tree::Tree;
@@ -12,7 +13,8 @@ use crate::tree::Tree;
 pub fn note(catalog: &mut Catalog) {
     let plans = catalog.views.iter().filter_map(|(id, view)| Some((*id, view.materialized.as_ref()?.plan.clone())));
     for (id, plan) in Vec::from_iter(plans) {
-        if has_faulty_operator(catalog, &plan) || has_stray_zone(catalog, id, &plan) {
+        let differs = |anew: Plan| has_stray_zone(&plan, &anew) || has_other_constant(&plan, &anew);
+        if has_faulty_operator(catalog, &plan) || freshet_sql::plan_anew(catalog, id).is_some_and(differs) {
             catalog.outdated.insert(catalog.origin(id));
         }
     }
@@ -23,7 +25,7 @@ fn has_faulty_operator(catalog: &Catalog, plan: &Plan) -> bool {
     let is_faulty = match (&plan.op, &plan.inputs[..]) {
         // Its new column got the frontier of one that the join leaves out.
         (Op::Series { .. } | Op::Unnest(_), [input]) => {
-            plan.types.last().is_some_and(|ty| is_time(*ty)) && is_join_with_watermarks(catalog, input)
+            plan.types.last().is_some_and(|ty| is_time(*ty)) && has_join_with_watermarks(catalog, input)
         }
         // It missed rows where the clocks change.
         (Op::Window(window), _) => {
@@ -58,18 +60,17 @@ fn was_corrected(expr: &Expr) -> bool {
     }
 }
 
-fn is_join_with_watermarks(catalog: &Catalog, plan: &Plan) -> bool {
-    match (&plan.op, &plan.inputs[..]) {
-        (Op::Project(_) | Op::Filter(_) | Op::Series { .. } | Op::Unnest(_), [input]) => {
-            is_join_with_watermarks(catalog, input)
-        }
-        (Op::Join(join), sides) => {
+fn has_join_with_watermarks(catalog: &Catalog, plan: &Plan) -> bool {
+    let has_own = match &plan.op {
+        Op::Join(join) => {
             join.kind == JoinKind::Inner
                 && join.condition.is_some()
-                && sides.iter().all(|it| may_have_watermark(catalog, it))
+                && plan.inputs.iter().all(|it| may_have_watermark(catalog, it))
         }
+        Op::View(id) => catalog.views[id].materialized.iter().any(|it| has_join_with_watermarks(catalog, &it.plan)),
         _ => false,
-    }
+    };
+    has_own || plan.inputs.iter().any(|input| has_join_with_watermarks(catalog, input))
 }
 
 fn may_have_watermark(catalog: &Catalog, plan: &Plan) -> bool {
@@ -81,21 +82,40 @@ fn may_have_watermark(catalog: &Catalog, plan: &Plan) -> bool {
 }
 
 /// Whether it uses its zone where its query would not today, as a subquery's difference of times and `nullif` did.
-fn has_stray_zone(catalog: &mut Catalog, view: ViewId, plan: &Plan) -> bool {
+fn has_stray_zone(plan: &Plan, anew: &Plan) -> bool {
     let zoned = |plan: &Plan| ["add in zone", "cast in zone", "nullif"].map(|name| count(plan, &|it| calls(it, name)));
     let own = zoned(plan);
-    own[..2] != [0, 0] && freshet_sql::plan_anew(catalog, view).is_some_and(|anew| zoned(&anew) != own)
+    own[..2] != [0, 0] && zoned(anew) != own
+}
+
+/// Whether its query would get another text or time in the place of one that it has. A corrected function was then called
+/// on constants, and only its result is left in the plan.
+fn has_other_constant(plan: &Plan, anew: &Plan) -> bool {
+    let constants = |plan: &Plan| {
+        let is_wanted = |expr: &Expr| {
+            let item = if let Type::Array(element) = expr.ty { element.ty() } else { expr.ty };
+            matches!(&expr.kind, ExprKind::Literal(value) if *value != Value::Null)
+                && (is_time(item) || matches!(item, Type::Text | Type::Time))
+        };
+        BTreeSet::from_iter(find(plan, &is_wanted))
+    };
+    let (own, new) = (constants(plan), constants(anew));
+    own.difference(&new).any(|gone| new.difference(&own).any(|come| come.ty == gone.ty))
 }
 
 fn calls(expr: &Expr, function: &str) -> bool {
     matches!(&expr.kind, ExprKind::Call(Function::Named(name), _) if name == function)
 }
 
-/// How many of the expressions in a value, and of their parts, are wanted.
 fn count(value: &impl serde::Serialize, is_wanted: &dyn Fn(&Expr) -> bool) -> usize {
-    let mut found = 0;
+    find(value, is_wanted).len()
+}
+
+/// Those of the expressions in a value, and of their parts, that are wanted.
+fn find(value: &impl serde::Serialize, is_wanted: &dyn Fn(&Expr) -> bool) -> Vec<Expr> {
+    let mut found = Vec::new();
     let visit = |expr: Expr| {
-        found += usize::from(is_wanted(&expr));
+        found.extend(is_wanted(&expr).then(|| expr.clone()));
         Ok(expr)
     };
     Tree::of(value).replace("Expr", visit).expect("an expression is read as what it was");
@@ -130,6 +150,11 @@ mod tests {
                 "met",
                 "t",
             ),
+            (
+                "SELECT count(DISTINCT n) FROM HOP((TABLE # UNION ALL SELECT * FROM # WHERE n > 0), at, INTERVAL '1 hour', INTERVAL '2 hours') GROUP BY window_start",
+                "met",
+                "t",
+            ),
             ("SELECT count(*) OVER (ORDER BY at RANGE '#' PRECEDING) FROM t", "1 day", "24 hours"),
         ];
         for (template, faulty, sound) in pairs {
@@ -144,6 +169,8 @@ mod tests {
         let [difference, sum] = ["b.at - a.at < INTERVAL '1 day'", "b.at < a.at + INTERVAL '1 day'"]
             .map(|condition| format!("SELECT (SELECT count(*) FROM t b WHERE b.n = a.n AND {condition}) FROM t a"));
         assert!(is_outdated(&difference, &sum) && !is_outdated(&sum, &sum));
+        let folded = "SELECT n, to_char(100, 'FM999.') AS tag FROM t";
+        assert!(is_outdated(folded, "SELECT n, '100.' AS tag FROM t") && !is_outdated(folded, folded));
         let corrected =
             "SELECT to_char(n, 'FM9.') AS a, to_char(at, 'YYYY') AS b, to_timestamp(n), n::text::date FROM t";
         assert!(!is_outdated(corrected, corrected));
