@@ -30,7 +30,7 @@ class Cluster:
     def __init__(
         self, binary, folder, record, rng,
         on_s3=False, relayed=False, own_machines=False, route=None, threads=1, memory="2GiB", hurried=False, shift=0,
-        disk=None, undivided=False,
+        disk=None,
     ):
         self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed
         # By role, unless a node has flags of its own.
@@ -38,8 +38,6 @@ class Cluster:
         self.flags["w"] += ["--cache-size", disk] if disk else []
         self.flags["c"] += ["--route", route] if route else []
         self.flags["c"] += ["--epoch-interval", "10ms", "--checkpoint-interval", "100ms"] if hurried else []
-        for role in "wc":
-            self.flags[role] += ["--undivided"] if undivided else []
         self.shift = {}  # What is added to the port of a node that has moved.
         self.common_shift = shift  # What is added to the ports of all nodes, if there is another cluster.
         self.machines = {} if own_machines else None

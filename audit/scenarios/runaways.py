@@ -52,27 +52,37 @@ async def runaway_views(cluster, traffic, rng):
         await expect_rows(traffic, "SELECT n FROM harmless", epoch, [[6]])
 
 
-@scenario("large_batches", memory="48MiB")
-@scenario(memory="48MiB", undivided=True)
-async def poison_batches(cluster, traffic, rng):
-    """A batch writes each key a thousand times, which a lone worker has no room for. Its last write survives a stop and a crash."""
+@scenario(memory="48MiB")
+async def large_batches(cluster, traffic, rng):
+    """A batch writes each key a thousand times, which is more than a lone worker's memory. It stops nothing."""
+    await poison_batches(cluster, traffic, rng, is_wide=False)
+
+
+@scenario(memory="48MiB")
+async def poison_batches(cluster, traffic, rng, is_wide=True):
+    """A batch has wide rows, for which a lone worker has neither memory nor disk. Its last write survives a stop and a crash."""
     clients = traffic.clients
-    await clients.must("CREATE TABLE tallies (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT, z FLOAT)")
+    await clients.must("CREATE TABLE tallies (id BIGINT PRIMARY KEY, n BIGINT, x INT, pad TEXT GENERATED ALWAYS AS (repeat('x', x)) STORED)")
     await asyncio.gather(*(cluster.leave(name) for name in WORKERS[1:]))
     for turn in (1, 2):
+        if is_wide:
+            cluster.flags[WORKERS[0]] = [*cluster.flags["w"], "--cache-size", "48MiB"]
+            await cluster.crash(WORKERS[0], seconds=0)
         await settled(cluster, traffic)
-        data = "id,n,x,y,z\n" + "".join(f"{key},0,1,1,1\n" for key in range(5000)) * 1000 + f"0,{turn},1,1,1\n"
+        keys = "".join(f"{key},0,1\n" for key in range(5000))
+        data = "id,n,x\n" + ("0,0,35000\n" * 4096 + keys if is_wide else keys * 1000) + f"0,{turn},1\n"
         request = {"params": {"producer": "poisoner", "seq": turn}, "headers": {"Content-Type": "text/csv"}}
         code, reply = await clients.call("POST", "/v1/tables/tallies/rows", data=data, **request)
         assert code == 200, reply
         code, answer = await clients.sql("SELECT * FROM tallies", min_epoch=reply["epoch"])
-        if (code != 200) != ("--undivided" in cluster.flags["w"]):
-            traffic.record.breach("stops", f"the table must be stopped exactly if its epoch is undivided, but a read got {code}")
+        if (code != 200) != is_wide:
+            traffic.record.breach("stops", f"the table must be stopped exactly if its rows are wide, but a read got {code}")
         if code != 200:
             traffic.record.counts["tables stopped"] += 1
             if answer["error"]["code"] != "table_stopped" or await stopped(traffic) != {"tallies"}:
                 traffic.record.breach("stops", f"{answer}, with {await stopped(traffic)} stopped")
-            await (cluster.blackout() if turn == 1 else sleep(0))
+            cluster.flags.pop(WORKERS[0], None)
+            await (cluster.blackout() if turn == 1 else cluster.crash(WORKERS[0], seconds=0))
             await settled(cluster, traffic)
             crash = asyncio.create_task(cluster.crash(rng.choice([WORKERS[0], await leader(traffic)]), seconds=1))
             answer = await clients.must("ALTER TABLE tallies RESUME")

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::Result;
 use freshet_coordinator::Config;
 use freshet_net::{Clock, process_usage};
-use freshet_protocol::step::Fuel;
 use humantime::parse_duration;
 
 use crate::node::NodeFlags;
@@ -45,9 +44,6 @@ pub struct Flags {
     /// For measurements: keep the twins whatever the load
     #[arg(long, hide = true, conflicts_with = "no_twins")]
     force_twins: bool,
-    /// For tests of stopped tables: read each epoch's input in one step, however large it is
-    #[arg(long, hide = true)]
-    undivided: bool,
 }
 
 fn parse_failure_timeout(text: &str) -> Result<Duration> {
@@ -86,7 +82,6 @@ pub async fn run(flags: Flags) -> Result<()> {
         twins_from_workers: flags.twins_from.or(usual.twins_from_workers).filter(|_| !flags.no_twins),
         forces_twins: flags.force_twins,
         routing: flags.route,
-        step_fuel: flags.undivided.then_some(Fuel::UNLIMITED),
         ..usual
     };
     freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await;

@@ -51,9 +51,6 @@ pub struct Flags {
     /// For tests: how much state to keep in memory, in place of what --memory allows
     #[arg(long, value_name = "SIZE", hide = true)]
     spill_beyond: Option<ByteSize>,
-    /// For tests of stopped tables: defer no work, and stop whatever does not fit in memory
-    #[arg(long, hide = true)]
-    undivided: bool,
     /// The most CPU time that a view may take on one thread in one epoch before it is forked off, to fall behind alone
     #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME", default_value = "2s")]
     view_cpu_limit: Duration,
@@ -86,8 +83,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     freshet_dataflow::catch_aborts();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
-    let (fuel, overdraft) =
-        if flags.undivided { (Fuel::UNLIMITED, 0) } else { (Fuel::of_thread(memory, threads), overdraft) };
+    let fuel = Fuel::of_thread(memory, threads);
     let process = Process::default();
     let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
         let mut engine = Dataflow::new(threads.into(), memory)

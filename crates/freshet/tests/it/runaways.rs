@@ -5,6 +5,7 @@ mod forks;
 mod kept;
 mod statements;
 mod steps;
+mod tables;
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -55,15 +56,6 @@ async fn within_budget(process: u32, budget_mib: u64, work: impl Future<Output =
     }
 }
 
-/// A batch that does not fit in 32 MiB. Each of 5,000 keys is written a thousand times, and the last write must win.
-fn many_writes_of_few_keys() -> String {
-    let mut csv = "id,n,x,y\n".to_owned();
-    for row in 0..5_000_000 {
-        writeln!(csv, "{},{},1,1", row % 5000, row / 5000).unwrap();
-    }
-    csv
-}
-
 fn forks(status: &Status) -> impl Iterator<Item = &Value> {
     status.others["forks"].as_array().unwrap().iter()
 }
@@ -84,12 +76,6 @@ impl Scene {
         Scene::with_disk(workers, memory, memory, cpu_limit).await
     }
 
-    /// One worker that runs each epoch in one step. Only there does the size of a batch get its table stopped.
-    async fn undivided(memory: &str) -> Scene {
-        let settings = [("MEMORY", memory), ("CACHE_SIZE", memory), ("VIEW_CPU_LIMIT", "1h"), ("UNDIVIDED", "true")];
-        Scene::with_settings(1, 1, &settings).await
-    }
-
     async fn with_disk(workers: usize, memory: &str, disk: &str, cpu_limit: &str) -> Scene {
         Scene::with_threads(workers, 1, memory, disk, cpu_limit).await
     }
@@ -102,7 +88,10 @@ impl Scene {
     async fn with_settings(workers: usize, threads: usize, settings: &[(&str, &str)]) -> Scene {
         let environment = settings.iter().map(|(name, value)| (format!("FRESHET_{name}"), value.to_string())).collect();
         let gateway_flags = vec!["--memory=1GiB".to_owned()];
-        let layout = |layout| Layout { workers, threads, environment, gateway_flags, ..layout };
+        Scene::with_layout(|layout| Layout { workers, threads, environment, gateway_flags, ..layout }).await
+    }
+
+    async fn with_layout(layout: impl FnOnce(Layout) -> Layout) -> Scene {
         let (_directory, cluster) = crate::support::cluster(layout).await;
         let mut scene = Scene { client: cluster.client(), cluster, epoch: 0, beats: 0, batches: 0, _directory };
         scene.run("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;
@@ -590,78 +579,6 @@ async fn a_drop_takes_effect_while_an_older_epoch_is_stuck() {
     timeout(WAIT_MAX, noticed).await.expect("the status shows it");
     scene.epoch = 0;
     scene.run("DROP TABLE t CASCADE").await;
-    assert_eq!(scene.stops().await, [""; 0]);
-}
-
-#[tokio::test]
-async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_resumed() {
-    let mut scene = Scene::undivided("32MiB").await;
-    scene
-        .run(
-            "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT);
-             CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(n) FROM t",
-        )
-        .await;
-    scene.run("INSERT INTO t VALUES (-1, 1000000, 0, 0)").await;
-    scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
-    assert_eq!(scene.stops().await, ["t out_of_memory", "total source_stopped"]);
-    for refused in ["SELECT * FROM t", "INSERT INTO t VALUES (1, 1, 0, 0)"] {
-        assert_eq!(scene.ask(refused).await.unwrap_err(), "table_stopped");
-    }
-
-    for name in scene.cluster.kill_all() {
-        scene.cluster.restart(&name).unwrap();
-    }
-    scene.cluster.settle().await.unwrap();
-    scene.run("ALTER TABLE t RESUME").await;
-    assert_eq!(scene.run("SELECT count(*), min(n), max(n) FROM t").await, json!([[5001, 999, 1_000_000]]));
-    assert_eq!(scene.stops().await, ["total source_stopped"]);
-    scene.run("DELETE FROM t WHERE id >= 2").await;
-    scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
-    assert_eq!(scene.run("SELECT count, sum::bigint FROM total").await, json!([[3, 1_001_998]]));
-}
-
-#[tokio::test]
-async fn the_indexes_of_a_stopped_table_are_resumed_with_it() {
-    let mut scene = Scene::undivided("32MiB").await;
-    scene.run("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT); CREATE INDEX by_n ON t (n)").await;
-    scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
-    assert_eq!(scene.stops().await, ["t out_of_memory", "by_n source_stopped"]);
-    scene.run("ALTER TABLE t RESUME").await;
-    assert_eq!(scene.stops().await, [""; 0]);
-    assert_eq!(scene.run("SELECT count(*) FROM t WHERE n = 999").await, json!([[5000]]));
-}
-
-#[tokio::test]
-async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
-    let mut scene = Scene::undivided("2GiB").await;
-    scene.cluster.set_worker_flags(&["--memory=32MiB", "--cache-size=32MiB"]);
-    scene.cluster.add_to_pool("small").unwrap();
-    scene.cluster.settle().await.unwrap();
-    let query = "SELECT count(*) FROM brief JOIN t USING (id)";
-    scene
-        .run(&format!(
-            "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT);
-             CREATE TABLE brief (id BIGINT) WITH (retention = '1 second');
-             CREATE MATERIALIZED VIEW here AS {query}; CREATE MATERIALIZED VIEW there WITH (pool = 'small') AS {query}"
-        ))
-        .await;
-    scene.run("INSERT INTO brief VALUES (1), (2), (3)").await;
-    scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
-    assert_eq!(scene.ask("SELECT * FROM there").await.unwrap_err(), "view_failed");
-    assert_eq!(scene.stops().await, ["there source_stopped"]);
-    let problems = scene.client.status().await.unwrap().problems.concat();
-    assert!(problems.contains("\"small\" has stopped its copy of the table \"t\" (out_of_memory)"), "{problems}");
-
-    // That pool has no backpressure, so the table takes batches, which the pool applies after those that it holds.
-    scene.run("INSERT INTO t VALUES (1, -7, 0, 0); ALTER TABLE t RESUME").await;
-    let least = "CREATE MATERIALIZED VIEW least_n WITH (pool = 'small') AS SELECT min(n) FROM t; TABLE least_n";
-    assert_eq!(scene.run(least).await, json!([[-7]]));
-    while scene.run("SELECT count(*) FROM brief").await != json!([[0]]) {
-        sleep(Duration::from_millis(100)).await;
-    }
-    scene.run("ALTER MATERIALIZED VIEW here RESUME; ALTER MATERIALIZED VIEW there RESUME").await;
-    assert_eq!(scene.run("SELECT * FROM here, there").await, json!([[3, 3]]));
     assert_eq!(scene.stops().await, [""; 0]);
 }
 

@@ -126,18 +126,18 @@ def fault_drops_shown_alerts():
 
 
 def stopped_table_drops_shown_alerts():
-    settings = {"CACHE_SIZE": "32MiB", "VIEW_CPU_LIMIT": "1h", "UNDIVIDED": "true"}
-    table = "DROP TABLE t CASCADE; CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT)"
-    how = {"workers": 1, "environment": {f"FRESHET_{name}": value for name, value in settings.items()}}
-    with scene_of("SELECT id, n FROM t WHERE id <= 100", before=table, **how) as (scene, cluster):
+    table = f"DROP TABLE t CASCADE; CREATE TABLE t ({rig.WIDE_COLUMNS})"
+    with scene_of("SELECT id, n FROM t WHERE id <= 100", before=table, workers=1) as (scene, cluster):
         cluster.commands["w1"][cluster.commands["w1"].index("1GiB")] = "32MiB"
+        cluster.commands["w1"] += ["--cache-size", "32MiB"]
         cluster.restart("w1")
         assert cluster.settles(60)
-        batch = b"id,n,x,y\n" + b"".join(b"%d,7,1,1\n" % (100 + key) for key in range(5000)) * 1000
+        batch = b"id,n,x,y\n" + b"100,7,30000,1\n" * 4096 + b"".join(b"%d,7,1,1\n" % (100 + key) for key in range(5000))
         sender, kept = rig.spawn(lambda: cluster.ask("POST", "/v1/tables/t/rows", batch, "text/csv", timeout=300)), 0
         while sender.is_alive():
             kept += cluster.sql(f"INSERT INTO t VALUES ({-1 - kept}, 1)", timeout=300)[0] == 200
         assert until(lambda: "alerts" in cluster.status().get("stopped_views", []), 180), cluster.status()
+        cluster.give_disk("w1")
         cluster.restart()
         assert cluster.settles(90)
         cluster.run("ALTER TABLE t RESUME", timeout=300)
