@@ -163,3 +163,9 @@ fn all_spellings_of_a_key_have_one_partition() {
 fn a_sink_gets_past_the_values_that_postgresql_cannot_store() {
     check("unstorable_values");
 }
+
+/// Also `sink_deletes_from_inheriting_archive`.
+#[test]
+fn null_key_deletes_users_rows() {
+    check("lookalike_rows");
+}

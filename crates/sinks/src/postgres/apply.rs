@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -19,14 +19,16 @@ pub const MEND_ROW: &str = "Change that row, or replace the view by one that cle
 
 /// The staged rows of one table, among which no key comes twice. All names are quoted.
 ///
-/// A view that can have only one row has an empty key. Its old row is staged as deleted, and is known by all its values.
+/// No unique index matches a key with a NULL, nor the empty key of a view that can have only one row. Any number of the
+/// user's rows may have such a key, so the sink's own is found by all its former values.
 pub struct Staged<'a> {
     pub table: &'a str,
-    /// Its columns are `c0`, `c1` and so on, and then `is_deleted`.
+    /// Its columns are `c0`, `c1` and so on, and `is_deleted`. If no index matches an updated row's key, `has_former` is
+    /// set, and `f0`, `f1` and so on have the former values.
     pub staging: &'a str,
     pub columns: Vec<String>,
     pub key: &'a [usize],
-    /// For the rows that are deleted or have a NULL in their key: which of the key's columns are NULL. `None` for a snapshot,
+    /// For the rows that are deleted or have former values: which of the key's columns are NULL. `None` for a snapshot,
     /// which deletes every row that it lacks.
     pub null_patterns: Option<BTreeSet<Vec<bool>>>,
     /// Those that only an earlier sink has written. They get their defaults back.
@@ -142,9 +144,6 @@ fn union(steps: &[String]) -> String {
 
 impl Staged<'_> {
     fn same_key(&self, nulls: &[bool]) -> String {
-        if self.key.is_empty() {
-            return format!(" AND staged.is_deleted AND {}", self.have_same_values(0..self.columns.len()));
-        }
         String::from_iter(self.key.iter().zip(nulls).map(|(at, is_null)| match is_null {
             true => format!(" AND stored.{} IS NULL AND staged.c{at} IS NULL", self.columns[*at]),
             false => format!(" AND stored.{} = staged.c{at}", self.columns[*at]),
@@ -156,21 +155,29 @@ impl Staged<'_> {
         format!("{} AND NOT staged.is_deleted{}", !self.key.is_empty(), self.same_key(&vec![false; self.key.len()]))
     }
 
-    /// As that, for the rows that no index matches. A snapshot deletes and inserts those, since several may have their key.
-    /// So does any commit to a table with rules.
-    fn unindexed_updates(&self) -> Vec<String> {
-        let patterns = self.null_patterns.iter().flatten().filter(|_| !self.description.has_rules);
-        let of = |nulls: &Vec<bool>| match self.key {
-            [] => {
-                Some(format!("NOT staged.is_deleted AND {}", self.is_staged(&format!("true{}", self.same_key(nulls)))))
-            }
-            _ => nulls.contains(&true).then(|| format!("NOT staged.is_deleted{}", self.same_key(nulls))),
-        };
-        patterns.filter_map(of).collect()
+    /// As that, for the keys that no index matches.
+    fn replacements(&self) -> impl Iterator<Item = String> {
+        let has_former = format!("staged.has_former AND {}", self.has_values('f', 0..self.columns.len()));
+        let patterns = self.null_patterns.iter().flatten().filter(|nulls| is_unindexed(nulls));
+        patterns.map(move |nulls| format!("{has_former}{}", self.same_key(nulls)))
+    }
+
+    /// Those that are updates. In a table with rules they are a deletion and an insertion.
+    fn unindexed_updates(&self) -> impl Iterator<Item = String> {
+        self.replacements().filter(|_| !self.description.has_rules)
     }
 
     fn updates(&self) -> impl Iterator<Item = String> {
-        self.unindexed_updates().into_iter().chain([self.is_indexed_update()])
+        self.unindexed_updates().chain([self.is_indexed_update()])
+    }
+
+    /// The ways in which the row `staged` can delete the row `stored`.
+    fn removals(&self) -> impl Iterator<Item = String> {
+        let of = |nulls: &Vec<bool>| {
+            let compared = if is_unindexed(nulls) { self.columns.len() } else { 0 };
+            format!("staged.is_deleted AND {}{}", self.has_values('c', 0..compared), self.same_key(nulls))
+        };
+        self.null_patterns.iter().flatten().map(of).chain(self.replacements().filter(|_| self.description.has_rules))
     }
 
     fn is_staged(&self, condition: &str) -> String {
@@ -179,29 +186,45 @@ impl Staged<'_> {
 
     /// What follows `USING` in each `DELETE` from the table `stored`.
     fn deletions(&self) -> Vec<String> {
-        let of = |nulls: &Vec<bool>| {
-            let goes = match (self.key, self.description.has_rules) {
-                (_, true) if nulls.contains(&true) => "true".to_owned(),
-                ([], false) => format!("NOT {}", self.is_staged("NOT is_deleted")),
-                _ => "staged.is_deleted".to_owned(),
-            };
-            format!("{} AS staged WHERE {goes}{}", self.staging, self.same_key(nulls))
-        };
-        match &self.null_patterns {
-            Some(patterns) => patterns.iter().map(of).collect(),
+        match self.null_patterns {
+            Some(_) => self.removals().map(|removes| format!("{} AS staged WHERE {removes}", self.staging)).collect(),
             None => vec![format!("(SELECT) AS once WHERE NOT {}", self.is_staged(&self.is_indexed_update()))],
         }
     }
 
-    /// Compares the texts of these columns in the rows `stored` and `staged`, since some types have no equality.
-    fn have_same_values(&self, columns: impl Iterator<Item = usize> + Clone) -> String {
-        let old = list(columns.clone(), |at| format!("stored.{}", self.columns[at]));
-        format!("ROW({old})::text = ROW({})::text", list(columns, |at| format!("staged.c{at}")))
+    /// Compares these columns of the row `stored` with those of `staged` that begin with the letter. It goes by their texts,
+    /// since some types have no equality.
+    fn has_values(&self, letter: char, columns: impl Iterator<Item = usize> + Clone) -> String {
+        let stored = list(columns.clone(), |at| format!("stored.{}", self.columns[at]));
+        format!("ROW({stored})::text = ROW({})::text", list(columns, |at| format!("staged.{letter}{at}")))
     }
+
+    /// A sink has written at most one of the rows that a staged one matches. A unique index does not rule out others, since
+    /// it covers neither NULL nor the tables that inherit from this one.
+    async fn check_matches_are_single(&self, client: &Client) -> Result<()> {
+        let Staged { table, staging, .. } = self;
+        for matches in self.removals().chain(self.unindexed_updates()).collect::<Vec<_>>() {
+            let several = format!(
+                "SELECT FROM {table} AS stored, {staging} AS staged WHERE {matches} GROUP BY staged.ctid HAVING count(*) > 1"
+            );
+            ensure!(
+                client.execute(&several, &[]).await? == 0,
+                "several rows of {table}, or of tables that inherit from it, look like one that the sink must change. \
+                 Move those that are yours to another table"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// For a key in which these columns are NULL.
+pub fn is_unindexed(nulls: &[bool]) -> bool {
+    nulls.is_empty() || nulls.contains(&true)
 }
 
 impl<'a> Part<'a> {
     async fn new(client: &Client, staged: Staged<'a>) -> Result<Self> {
+        staged.check_matches_are_single(client).await?;
         let (Staged { table, staging, hasher, .. }, mut deleted) = (&staged, Checksum::default());
         let rows = |rest: String| format!("SELECT stored.* FROM {table} AS stored, {rest}");
         for rest in staged.deletions() {
@@ -246,7 +269,7 @@ impl<'a> Part<'a> {
             }
         }
         let not_if = |condition: &str| format!(" AND NOT EXISTS (SELECT FROM {table} AS stored WHERE {condition})");
-        let stays = self.staged.have_same_values(self.colliding.iter().copied());
+        let stays = self.staged.has_values('c', self.colliding.iter().copied());
         if !self.colliding.is_empty() {
             conditions = self.add_moves(statement, &stays, conditions);
         }
@@ -273,7 +296,7 @@ impl<'a> Part<'a> {
             format!("{insert} ON CONFLICT ({key}) DO UPDATE SET {assignments}{resets} RETURNING stored.*")
         } else if description.has_rules {
             statement.alone += &format!("{insert};");
-            let is_inserted = format!("NOT is_deleted AND {}", self.staged.have_same_values(0..columns.len()));
+            let is_inserted = format!("NOT is_deleted AND {}", self.staged.has_values('c', 0..columns.len()));
             format!("SELECT * FROM {table} AS stored WHERE {}", self.staged.is_staged(&is_inserted))
         } else {
             format!("{insert} RETURNING stored.*")

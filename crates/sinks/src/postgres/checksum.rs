@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use freshet_plan::Type;
+use freshet_scalar::type_name;
 use postgres_protocol::escape::escape_identifier;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::{Client, SimpleQueryMessage};
@@ -56,16 +58,12 @@ impl Hasher {
         Hasher { texts: texts.collect(), key: key.to_vec() }
     }
 
-    /// Has a column that went from the type `old` to `new` hashed as before, wherever it holds just what the cast gives.
-    pub fn undo_retyping(&mut self, column: &str, old: &str, new: &str) {
+    /// Has a column that went from the type `old` to `new` hashed as before, wherever it holds just what the sink would
+    /// write now. `ty` is its type in the view.
+    pub fn undo_retyping(&mut self, column: &str, ty: Type, old: &str, new: &str) {
         let name = escape_identifier(column);
         let former = format!("{name}::{old}");
-        let expected = match is_text(new) {
-            // A key must be spelled as the sink will spell it. Any other time may be in the zone of whoever altered the table.
-            true if self.key.iter().any(|it| it == column) => former.clone(),
-            true if old.contains("with time zone") => name.clone(),
-            _ => format!("{former}::{new}"),
-        };
+        let expected = if is_text(new) { format!("{name}::{}", type_name(ty)) } else { format!("{former}::{new}") };
         let text = if old == new || is_number(old) && is_number(new) {
             return;
         } else if is_text(old) {

@@ -15,7 +15,7 @@ use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::apply::{MEND_ROW, Staged, apply, list};
+use super::apply::{MEND_ROW, Staged, apply, is_unindexed, list};
 use super::checksum::Hasher;
 use super::contents::{Contents, Description, is_written_by_sinks};
 use super::types::{fits, write_field};
@@ -46,12 +46,20 @@ pub struct Table<'a> {
     pub is_new: bool,
     /// In the text format of `COPY`.
     uncopied: Vec<u8>,
+    /// Those that also have their former values.
+    uncopied_pairs: Vec<u8>,
     has_staged: bool,
     /// Whether the open transaction replaces rows with a snapshot.
     replaces_rows: bool,
     /// As [`Staged::lost_columns`] and [`Staged::null_patterns`].
     lost_columns: Vec<String>,
     null_patterns: BTreeSet<Vec<bool>>,
+}
+
+/// What has happened to a row of a chunk.
+enum Staging {
+    Deleted,
+    Written { former: Option<usize> },
 }
 
 /// Creates a table unless it exists, and tells whether it did.
@@ -78,6 +86,7 @@ impl<'a> Table<'a> {
             contents: None,
             is_new: false,
             uncopied: Vec::new(),
+            uncopied_pairs: Vec::new(),
             has_staged: false,
             replaces_rows: false,
             lost_columns: Vec::new(),
@@ -99,9 +108,11 @@ impl<'a> Table<'a> {
                     .batch_execute(&format!("ALTER TABLE {name} SET (fillfactor = 70), REPLICA IDENTITY FULL"))
                     .await?;
             }
-            let columns = list(all, |at| format!("{} AS c{at}", table.column(at)));
+            let [columns, former] =
+                ["c", "f"].map(|it| list(all.clone(), |at| format!("{} AS {it}{at}", table.column(at))));
             let create = format!(
-                "CREATE TEMPORARY TABLE {staging} ON COMMIT DELETE ROWS AS SELECT {columns}, true AS is_deleted FROM {name} WITH NO DATA"
+                "CREATE TEMPORARY TABLE {staging} ON COMMIT DELETE ROWS AS \
+                 SELECT {columns}, true AS is_deleted, {former}, true AS has_former FROM {name} WITH NO DATA"
             );
             client.batch_execute(&create).await?;
         }
@@ -179,12 +190,8 @@ impl<'a> Table<'a> {
         })
     }
 
-    /// The columns by which a row is found.
     fn key_names(&self) -> Vec<String> {
-        match self.key.unwrap_or_default() {
-            [] => self.columns.iter().map(|column| column.name.clone()).collect(),
-            key => key.iter().map(|at| self.columns[*at].name.clone()).collect(),
-        }
+        self.key.into_iter().flatten().map(|at| self.columns[*at].name.clone()).collect()
     }
 
     fn hasher(&self) -> Hasher {
@@ -273,7 +280,7 @@ impl<'a> Table<'a> {
                 // Others can write to the receipts, and only the name of a type that fits is safe within a query.
                 let old = recorded.identity.types.get(name).filter(|old| fits(*ty, old));
                 if let Some((old, new)) = old.zip(identity.types.get(name)) {
-                    as_recorded.undo_retyping(name, old, new);
+                    as_recorded.undo_retyping(name, *ty, old, new);
                 }
             }
             let found = as_recorded.checksum(client, &all).await.with_context(|| complaint.clone())?;
@@ -288,62 +295,69 @@ impl<'a> Table<'a> {
     }
 
     pub async fn write(&mut self, client: &Client, chunk: &Chunk<'_>) -> Result<()> {
-        let written = self.uncopied.len();
         for event in &chunk.events {
-            if let Some((before, after)) = event.before.zip(event.after) {
-                let spelling = |at: usize, row| {
-                    let mut field = Vec::new();
-                    write_field(&value_at(&chunk.columns[at], row), chunk.types[at], &mut field);
-                    field
-                };
-                if self.key == Some(&[])
-                    || self.spelled_key.iter().any(|at| spelling(*at, before) != spelling(*at, after))
-                {
-                    self.stage(chunk, before, true);
-                }
+            let mut former = event.after.and(event.before);
+            let spelling = |at: usize, row| {
+                let mut field = Vec::new();
+                write_field(&value_at(&chunk.columns[at], row), chunk.types[at], &mut field);
+                field
+            };
+            let is_respelled =
+                |row: &mut usize| self.spelled_key.iter().any(|at| spelling(*at, *row) != spelling(*at, event.row()));
+            if let Some(row) = former.take_if(is_respelled) {
+                self.stage(chunk, row, Staging::Deleted);
             }
-            self.stage(chunk, event.row(), event.after.is_none());
+            self.stage(chunk, event.row(), event.after.map_or(Staging::Deleted, |_| Staging::Written { former }));
         }
-        if self.uncopied[written..].contains(&0) {
-            ensure!(self.key.is_none(), "a text for {} has a NUL, which PostgreSQL can't store. {MEND_ROW}", self.name);
-            // No statement could take an event back, so this is the only way to send the later ones.
-            self.uncopied = String::from_utf8(take(&mut self.uncopied))?.replace('\0', "\u{fffd}").into();
-        }
-        if self.uncopied.len() >= COPY_BYTES { self.copy(client).await } else { Ok(()) }
+        if self.uncopied.len() + self.uncopied_pairs.len() >= COPY_BYTES { self.copy(client).await } else { Ok(()) }
     }
 
-    fn stage(&mut self, chunk: &Chunk, row: usize, is_deleted: bool) {
-        for (column, ty) in chunk.columns.iter().zip(&self.printed_types) {
-            write_field(&value_at(column, row), *ty, &mut self.uncopied);
-            self.uncopied.push(b'\t');
-        }
-        if let Some(key) = self.key {
-            self.uncopied.push(if is_deleted { b't' } else { b'f' });
-            let nulls = || key.iter().map(|at| chunk.columns[*at].is_null(row));
-            if is_deleted || key.is_empty() || nulls().any(|is_null| is_null) {
-                self.null_patterns.insert(nulls().collect());
+    fn stage(&mut self, chunk: &Chunk, row: usize, staging: Staging) {
+        let write = |row, end: &[u8], out: &mut Vec<u8>| {
+            for (column, ty) in chunk.columns.iter().zip(&self.printed_types) {
+                write_field(&value_at(column, row), *ty, out);
+                out.push(b'\t');
             }
-        } else {
-            self.uncopied.pop();
+            out.pop();
+            out.extend_from_slice(end);
+        };
+        let Some(key) = self.key else { return write(row, b"\n", &mut self.uncopied) };
+        let nulls = Vec::from_iter(key.iter().map(|at| chunk.columns[*at].is_null(row)));
+        match staging {
+            Staging::Deleted => write(row, b"\tt\n", &mut self.uncopied),
+            Staging::Written { former: Some(former) } if is_unindexed(&nulls) => {
+                write(row, b"\tf\t", &mut self.uncopied_pairs);
+                write(former, b"\tt\n", &mut self.uncopied_pairs);
+            }
+            Staging::Written { .. } => return write(row, b"\tf\n", &mut self.uncopied),
         }
-        self.uncopied.push(b'\n');
+        self.null_patterns.insert(nulls);
     }
 
     async fn copy(&mut self, client: &Client) -> Result<()> {
-        let statement = match self.key {
-            Some(_) => format!("COPY {} FROM STDIN", self.staging),
-            None => format!("COPY {} ({}) FROM STDIN", self.name, list(0..self.columns.len(), |at| self.column(at))),
+        let (mut rows, pairs, all) = (take(&mut self.uncopied), take(&mut self.uncopied_pairs), 0..self.columns.len());
+        if rows.contains(&0) || pairs.contains(&0) {
+            ensure!(self.key.is_none(), "a text for {} has a NUL, which PostgreSQL can't store. {MEND_ROW}", self.name);
+            // No statement could take an event back, so this is the only way to send the later ones.
+            rows = String::from_utf8(rows)?.replace('\0', "\u{fffd}").into();
+        }
+        let target = match self.key {
+            Some(_) => format!("{} ({}, is_deleted)", self.staging, list(all, |at| format!("c{at}"))),
+            None => format!("{} ({})", self.name, list(all, |at| self.column(at))),
         };
-        let mut copy = pin!(client.copy_in(&statement).await?);
-        copy.send(Cursor::new(take(&mut self.uncopied))).await?;
-        copy.finish().await?;
+        for (target, rows) in [(&target, rows)].into_iter().chain((!pairs.is_empty()).then_some((&self.staging, pairs)))
+        {
+            let mut copy = pin!(client.copy_in(&format!("COPY {target} FROM STDIN")).await?);
+            copy.send(Cursor::new(rows)).await?;
+            copy.finish().await?;
+        }
         self.has_staged = true;
         Ok(())
     }
 
     /// `None` if nothing is left to apply. No key may have been written twice.
     pub async fn end_writing(&mut self, client: &Client) -> Result<Option<Staged<'_>>> {
-        if !self.uncopied.is_empty() {
+        if !self.uncopied.is_empty() || !self.uncopied_pairs.is_empty() {
             self.copy(client).await?;
         }
         let (replaces_rows, has_staged) = (take(&mut self.replaces_rows), take(&mut self.has_staged));

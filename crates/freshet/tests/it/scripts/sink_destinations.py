@@ -206,7 +206,8 @@ def snapshot_beside_a_trigger():
 
 def altered_values():
     spoiling = ["r TYPE FLOAT8 USING r + 1e-12", "n TYPE TEXT USING n + 1", "n TYPE TEXT USING 'none'", "n TYPE INT USING 3 - n", "odd TYPE TEXT"]
-    harmless = ["r TYPE FLOAT8", "id TYPE TEXT, ALTER n TYPE NUMERIC(12, 2)", "at TYPE TEXT, ALTER ns TYPE NUMERIC(12, 2)[]"]
+    spoiling += ["at TYPE TEXT", "id TYPE TEXT USING id::numeric(12, 2)"]
+    harmless = ["r TYPE FLOAT8", "id TYPE TEXT, ALTER n TYPE NUMERIC(12, 2)", "odd TYPE TEXT USING left(odd::text, 1), ALTER ns TYPE NUMERIC(12, 2)[]"]
     query = "SELECT id, n = 1 AS odd, min(n) AS n, 0.1::real AS r, ARRAY[id] AS ns, to_timestamp(id) AS at FROM t GROUP BY 1, 2"
     with Postgres() as server, cluster_with(workers=1) as cluster:
         names = {change: f"s{at}" for at, change in enumerate(spoiling + harmless)}
@@ -239,6 +240,21 @@ def unindexed_keys():
         }.items():
             send(cluster, statement)
             equal(server.sql("TABLE one ORDER BY 1; TABLE nulled ORDER BY 1").split(), rows.split())
+
+
+def lookalike_rows():
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        server.sql("CREATE TABLE w (n INT UNIQUE, total BIGINT, remark TEXT); INSERT INTO w VALUES (NULL, 7, 'mine'), (NULL, NULL, 'mine')")
+        cluster.run("CREATE MATERIALIZED VIEW w AS SELECT n, sum(id) AS total FROM t GROUP BY n")
+        send(cluster, f"CREATE SINK s FROM w WITH ({postgres_options(server)}, snapshot = false)", "INSERT INTO t VALUES (1, NULL)")
+        send(cluster, "INSERT INTO t VALUES (6, NULL), (5, 5)")
+        server.sql("CREATE TABLE archive () INHERITS (w); INSERT INTO archive VALUES (5, 4, 'mine')")
+        for condition, remedy in {"n = 5": "ALTER TABLE archive NO INHERIT w", "n IS NULL": "UPDATE w SET total = 8 WHERE remark = 'mine'"}.items():
+            cluster.run(f"DELETE FROM t WHERE {condition}")
+            comes_to(cluster, "s", "waiting", "several rows")
+            server.sql(remedy)
+            send(cluster)
+        equal(server.sql("TABLE w; TABLE archive").split(), ["|8|mine", "|8|mine", "5|4|mine"])
 
 
 def narrowed_column():
