@@ -3,6 +3,8 @@
 //! What is stored for a path begins with a small number. The registry lists the paths and their numbers, in the shared vnode.
 //! When they change, each vnode is *adapted* before it gets any other record. That takes as many steps as it needs.
 
+use std::collections::BTreeMap;
+
 use freshet_operators::{Emit, OverBudget, Record};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::varint;
@@ -63,17 +65,19 @@ impl PlanChange {
         numbered: for<'a> fn(&'a [u8], &'a [u8]) -> &'a [u8],
         out: &mut dyn Emit,
     ) -> Vec<(Vec<u8>, Vec<u8>, i64)> {
-        let (mut retired, mut bytes) = (Vec::new(), 0);
+        let (mut retired, mut bytes) = (BTreeMap::<_, i64>::new(), 0);
         if !self.retired.is_empty() {
             scan(&mut |key, row, count| {
                 bytes += key.bytes().len() + row.len();
                 if self.has_retired(numbered(key.bytes(), row)) {
-                    retired.push((key.bytes().to_vec(), row.to_vec(), count));
+                    let sum = retired.entry((key.bytes().to_vec(), row.to_vec())).or_default();
+                    *sum = sum.wrapping_add(count);
                 }
             });
             out.has_read(retired.len(), bytes);
         }
-        retired
+        // A scan also has the terms that cancel each other. To discard those too would double them with each retirement.
+        retired.into_iter().filter(|(_, count)| *count != 0).map(|((key, row), count)| (key, row, count)).collect()
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use freshet_dataflow::local::Local;
 use freshet_plan::Task;
+use freshet_plan::kernel::Strategy;
+use freshet_protocol::engine::Engine;
 use freshet_protocol::results::Failure;
 use freshet_protocol::work::Operation::Insert;
 
@@ -124,4 +127,28 @@ fn fork_of_new_view_stops_older_views_no_more() {
         cluster.write("items", Insert, "1,jam");
         assert_eq!([cluster.read("v0"), cluster.read("later")], ["rome,12", "jam,1"]);
     }
+}
+
+#[test]
+fn a_lookup_that_comes_and_goes_does_not_double_its_kernels_state() {
+    let mut cluster = Cluster::on(Local::spilling(1, 0), TABLES);
+    cluster.0.alter(|catalog| Ok::<_, ()>(std::mem::replace(&mut catalog.strategy, Strategy::AlwaysKernel))).unwrap();
+    cluster.0.settle();
+    cluster.define(
+        "CREATE MATERIALIZED VIEW stays AS SELECT city, max(n + item) FROM sales JOIN shops USING (shop) GROUP BY 1",
+    );
+    cluster.write("sales", Insert, "1,1,1; 1,2,1; 2,3,1");
+    let mut sizes = Vec::new();
+    for _ in 0..16 {
+        for sql in [
+            "CREATE MATERIALIZED VIEW passes AS SELECT kind, max(n + shop) FROM sales JOIN items USING (item) GROUP BY 1",
+            "COMMENT ON TABLE items IS 'This version has both views share one store'",
+            "DROP MATERIALIZED VIEW passes",
+        ] {
+            cluster.0.settle();
+            cluster.define(sql);
+        }
+        sizes.push(cluster.0.engines().next().unwrap().meter().bytes);
+    }
+    assert!(sizes[15] < 3 * sizes[7], "{sizes:?}");
 }
