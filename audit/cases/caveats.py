@@ -208,7 +208,12 @@ def full_disk_stops_star_sharer(has_hog=True):  # Control: False.
         deadline = time.time() + 30
         while not stops(cluster) and time.time() < deadline:
             load(cluster, "a", "at,b,c,body", (f"1,{n},{n},{noise(200)}" for n in range(2, 5000)), patience=3)
-        return "small" in stops(cluster), f"stopped first: {stops(cluster)}"
+        first = stops(cluster)
+        is_taken = until(lambda: cluster.sql("INSERT INTO a VALUES (1, 1, 1, 'small')")[0] == 200, 90)
+        until(lambda: "small" in stops(cluster), 20)
+        cluster.sql("INSERT INTO b VALUES (1, 'b'); INSERT INTO c VALUES (1, 'c')")
+        rows = cluster.sql("TABLE small")[1].get("rows")
+        return rows != [[2, "smallbc"]], f"stopped first: {first}, and then: {stops(cluster)}; rows are taken again: {is_taken}; the small view: {rows}"
 
 
 @bug

@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
-use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
+use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, StoredInput, Wake, counts};
 use freshet_protocol::Vnode;
 use freshet_protocol::step::Fuel;
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
-use freshet_rowstore::{Block, Presence, RowId, Rows, StoredRow};
+use freshet_rowstore::{Block, RowId, Rows, StoredRow};
+use freshet_state::Tables;
 
 use crate::batches::take_batch;
 use crate::cache::Cache;
@@ -20,7 +21,7 @@ use crate::readers::ReaderSets;
 use crate::registry::{PlanChange, adapt, register};
 use crate::replay::{Limits, Pace};
 use crate::shape::Shape;
-use crate::shards::{Shards, slot};
+use crate::shards::{IndexedFacts, Shards, slot};
 use crate::watch::Interests;
 
 /// The edits of several shards are replayed together while their facts take less than this. That bounds the list of facts.
@@ -53,7 +54,7 @@ pub struct Plan {
 
 impl Plan {
     /// Decodes what the indexes of these paths need of some facts.
-    fn decode(&self, rows: &Rows, paths: &[usize]) -> Vec<ArrayRef> {
+    pub fn decode(&self, rows: &Rows, paths: &[usize]) -> Vec<ArrayRef> {
         let indexed = paths.iter().map(|path| self.terms[*path].as_ref().unwrap_or(&self.keys[*path]));
         let is_wanted = |column: usize| indexed.clone().any(|key| key.columns.contains(&column));
         rows.columns(&self.shape.fact_types, is_wanted)
@@ -89,7 +90,7 @@ impl Shards<'_> {
         }
         let new: Vec<usize> = self.plan.shape.roots().filter(|path| change.is_new[*path]).collect();
         if !new.is_empty() {
-            for part in self.facts.parts(shard) {
+            for part in self.stored.facts.parts(shard) {
                 self.index_stored(&new, shard, &part, 1, out)?;
             }
         }
@@ -121,7 +122,7 @@ impl Shards<'_> {
         out.work(&[])
     }
 
-    /// Adds the facts of a [part](crate::store::Store::parts) to the indexes of these paths, or removes those of a block if `sign` is -1.
+    /// As [`IndexedFacts::index_part`], as work of the step.
     fn index_stored(
         &mut self,
         paths: &[usize],
@@ -130,16 +131,8 @@ impl Shards<'_> {
         sign: i64,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
-        let (ids, rows) = self.facts.part(shard, part);
-        out.has_read(rows.len(), rows.bytes());
-        let columns = self.plan.decode(&rows, paths);
-        for &path in paths {
-            if self.plan.append_only {
-                self.index_block(path, shard, &ids, &columns, sign);
-            } else {
-                self.index_changes(path, &Vec::from_iter(ids.iter().map(|id| (shard, *id, Presence::Came))), &columns);
-            }
-        }
+        let (facts, bytes) = self.stored.index_part(paths, shard, part, sign);
+        out.has_read(facts, bytes);
         out.work(&[])
     }
 
@@ -147,8 +140,8 @@ impl Shards<'_> {
         let (ids, rows) = block.rows();
         let roots: Vec<usize> = self.plan.shape.roots().collect();
         let columns = self.plan.decode(&rows, &roots);
-        self.facts.blocks().append(shard, block);
-        roots.iter().for_each(|path| self.index_block(*path, shard, &ids, &columns, 1));
+        self.stored.facts.blocks().append(shard, block);
+        roots.iter().for_each(|path| self.stored.index_block(*path, shard, &ids, &columns, 1));
         let (shards, concerns, picks) =
             (&vec![shard; rows.len()], vec![0; rows.len()], (0..rows.len() as u32).collect());
         let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
@@ -160,7 +153,7 @@ impl Shards<'_> {
         let (roots, interests) = (Vec::from_iter(self.plan.shape.roots()), &self.plan.interests);
         let rows = Rows::Plain(rows);
         let (columns, mut stored) = (self.plan.decode(&rows, &roots), Vec::with_capacity(changes.len()));
-        let pages = self.facts.pages();
+        let pages = self.stored.facts.pages();
         for changes in changes.chunks(pages.0.prefetch_keys()) {
             pages.prefetch(changes.iter().map(|change| (change.shard, change.hash)));
             for &FactChange { shard, hash, row } in changes {
@@ -168,7 +161,7 @@ impl Shards<'_> {
                 stored.push((shard, id, presence));
             }
         }
-        roots.iter().for_each(|path| self.index_changes(*path, &stored, &columns));
+        roots.iter().for_each(|path| self.stored.index_changes(*path, &stored, &columns));
 
         // A retraction and an addition that make an update concern only the readers that can tell them apart.
         let is_update = |old: &usize| {
@@ -189,7 +182,7 @@ impl Shards<'_> {
     /// No reader wants the block's facts any more, so they go without a word.
     fn forget(&mut self, shard: Vnode, block: u64, out: &mut dyn Emit) -> Result<(), OverBudget> {
         self.index_stored(&Vec::from_iter(self.plan.shape.roots()), shard, &[block], -1, out)?;
-        self.facts.blocks().remove(shard, block);
+        self.stored.facts.blocks().remove(shard, block);
         Ok(())
     }
 
@@ -274,7 +267,7 @@ impl Shards<'_> {
                 let (mut len, mut fact_bytes) = (0, 0);
                 for of_shard in records.chunk_by(|a, b| a.vnode == b.vnode) {
                     if fact_bytes < REPLAYED_BYTES_MAX {
-                        fact_bytes += self.facts.size(of_shard[0].vnode);
+                        fact_bytes += self.stored.facts.size(of_shard[0].vnode);
                         len += of_shard.len();
                     }
                 }
@@ -339,7 +332,12 @@ impl Operator for Kernel {
             rest.iter().for_each(|record| out.defer(record.vnode, &[record.bytes]));
         }
         if let Some(erasure) = self.erasure.as_mut().filter(|_| !out.has_backlog()) {
-            erasure.advance(context, (shards.facts.blocks(), &self.plan.shape.fact_types), !records.is_empty(), out)?;
+            erasure.advance(
+                context,
+                (shards.stored.facts.blocks(), &self.plan.shape.fact_types),
+                !records.is_empty(),
+                out,
+            )?;
         }
         let cache_bytes_max = shards.cache_bytes_max;
         drop(shards);
@@ -356,6 +354,11 @@ impl Operator for Kernel {
 
     fn division(&self) -> Division {
         Division::ByVnode
+    }
+
+    fn stored_input<'a>(&'a self, input: usize, tables: Tables<'a>) -> Option<Box<dyn StoredInput + 'a>> {
+        let numbers = self.numbers.as_deref().filter(|_| input == 0)?;
+        Some(Box::new(IndexedFacts::open(&self.plan, numbers, tables)))
     }
 
     fn wake(&self) -> Wake {

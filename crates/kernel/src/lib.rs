@@ -20,6 +20,7 @@ mod replay;
 mod shape;
 mod shards;
 mod store;
+mod unwanted;
 mod watch;
 mod window;
 

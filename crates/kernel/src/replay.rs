@@ -128,8 +128,14 @@ impl Shards<'_> {
                 }
             }
             cells.widen(path, &shares, &mut concerns);
-            let found =
-                self.referrers.find_facts(&mut self.postings, path, edits, &concerns.sets, (from, facts_max), out)?;
+            let found = self.referrers.find_facts(
+                &mut self.stored.postings,
+                path,
+                edits,
+                &concerns.sets,
+                (from, facts_max),
+                out,
+            )?;
             let Some(found) = found else { return Ok(Some((edits[0].shard, from))) };
             moves.map_or(Ok(()), |moves| cells.emit_moves(path, &moves, out))?;
             if from == RowId(0) && !found.is_empty() {
@@ -175,7 +181,7 @@ impl Shards<'_> {
                 }
             }
             let (shard, first) = (key.vnode(), sets.len() - 2 * ranges.len());
-            self.ranges.visit(key, &ranges, |id, range| {
+            self.stored.ranges.visit(key, &ranges, |id, range| {
                 if id >= from {
                     found.push(Found { id, shard, concern: (first + 2 * range) as u32 });
                 }
@@ -223,7 +229,8 @@ impl Shards<'_> {
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
         let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
-        let (facts, page_bytes) = self.facts.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
+        let (facts, page_bytes) =
+            self.stored.facts.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
         // A page that comes from disk stays in memory until the step ends.
         let bytes = if self.have_spilled { page_bytes } else { facts.bytes() };
         out.has_read(facts.len(), bytes);

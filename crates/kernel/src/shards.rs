@@ -48,13 +48,9 @@ pub struct Shards<'a> {
     pub plan: &'a Plan,
     /// For each path, its number in the keys.
     pub numbers: &'a [u64],
-    pub facts: Store<'a>,
+    pub stored: IndexedFacts<'a>,
     /// A copy is empty if the dimension has no such row.
     pub copies: Map<'a>,
-    /// For a path of one lookup, the facts with each key.
-    pub postings: Postings<'a>,
-    /// For a window, the facts by the ordinals of their terms.
-    pub ranges: Ranges<'a>,
     pub referrers: Referrers<'a>,
     pub cache: &'a RefCell<Cache>,
     /// The cache is dropped once it is larger than this.
@@ -63,78 +59,36 @@ pub struct Shards<'a> {
     pub have_spilled: bool,
 }
 
-/// For a path of several lookups, the keys of the parent's copies that refer to each key.
-pub struct Referrers<'a> {
+/// The facts, and the indexes that find them.
+pub struct IndexedFacts<'a> {
     pub plan: &'a Plan,
-    pub numbers: &'a [u64],
-    pub bag: Bag<'a>,
+    numbers: &'a [u64],
+    pub facts: Store<'a>,
+    /// For a path of one lookup, the facts with each key.
+    pub postings: Postings<'a>,
+    /// For a window, the facts by the ordinals of their terms.
+    pub ranges: Ranges<'a>,
 }
 
-impl Referrers<'_> {
-    /// Notes what copies refer to on some children of their path. `versions` has one row of each copy for each of the `signs`,
-    /// which tells whether that version comes or goes.
-    pub fn link(&mut self, path: usize, children: &[usize], copies: &[Update], versions: Vec<&[u8]>, signs: &[i64]) {
-        let is_key = |column| children.iter().any(|child| self.plan.keys[*child].columns.contains(&column));
-        let (len, columns) = (versions.len(), decode(&self.plan.shape.paths[path].types, versions, is_key));
-        for &child in children {
-            let (keys, mut links) = (self.plan.keys[child].each(&columns, len), Vec::new());
-            for (first, copy) in (0..).step_by(signs.len()).zip(copies) {
-                if signs.len() == 1 || keys.get(first) != keys.get(first + 1) {
-                    links.extend((first..).zip(signs).filter_map(|(at, sign)| Some((copy, keys.get(at)?, *sign))));
-                }
-            }
-            let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));
-            for (keys, links) in stored.hashed().chunks(PREFETCH_KEYS).zip(links.chunks(PREFETCH_KEYS)) {
-                self.bag.prefetch(keys);
-                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.bag.add(*key, copy.key, *sign));
-            }
-        }
-    }
-}
-
-impl<'a> Shards<'a> {
-    pub fn open(
-        plan: &'a Plan,
-        numbers: &'a [u64],
-        (cache, cells): (&'a RefCell<Cache>, &'a RefCell<Cells>),
-        tables: Tables<'a>,
-    ) -> Self {
-        let cache_bytes_max = CACHE_BYTES_MAX.min(tables.cache_room() / 2);
-        cells.borrow_mut().bytes_max = tables.cache_room() - cache_bytes_max;
-        Self {
-            plan,
-            numbers,
-            cache,
-            cache_bytes_max,
-            cells,
-            have_spilled: tables.have_spilled(),
-            facts: Store::open(tables, plan.append_only),
-            copies: tables.map(slot::COPIES),
-            postings: Postings::new(tables.bag(slot::POSTINGS)),
-            ranges: Ranges(tables.index(slot::RANGES)),
-            referrers: Referrers { plan, numbers, bag: tables.bag(slot::REFERRERS) },
-        }
+impl<'a> IndexedFacts<'a> {
+    pub fn open(plan: &'a Plan, numbers: &'a [u64], tables: Tables<'a>) -> Self {
+        let (postings, ranges) = (Postings::new(tables.bag(slot::POSTINGS)), Ranges(tables.index(slot::RANGES)));
+        Self { plan, numbers, facts: Store::open(tables, plan.append_only), postings, ranges }
     }
 
-    /// Stores or removes copies, as the tag of their messages says.
-    pub fn set_copies(&mut self, path: usize, updates: &[Update], tag: u8) {
-        let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
-        let cells = &mut *self.cells.borrow_mut();
-        match tag {
-            tag::LOAD if !cells.is_first_epoch() => updates.iter().for_each(|update| cells.heavy[path].follow(*update)),
-            tag::DROP => updates.iter().for_each(|update| cells.heavy[path].unfollow(*update)),
-            _ => {}
-        }
-        let (len, slots) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
-        for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
-            self.copies.prefetch(keys);
-            for (key, update) in keys.iter().zip(updates) {
-                if tag != tag::LOAD {
-                    slots.invalidate(update.key);
-                }
-                if tag != tag::DROP { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
+    /// Adds the facts of a [part](Store::parts) to the indexes of these paths, or removes those of a block if `sign` is -1.
+    /// Returns how many they are, and their size.
+    pub fn index_part(&mut self, paths: &[usize], shard: Vnode, part: &[u64], sign: i64) -> (usize, usize) {
+        let (ids, rows) = self.facts.part(shard, part);
+        let (columns, bytes) = (self.plan.decode(&rows, paths), rows.bytes());
+        for &path in paths {
+            if self.plan.append_only {
+                self.index_block(path, shard, &ids, &columns, sign);
+            } else {
+                self.index_changes(path, &Vec::from_iter(ids.iter().map(|id| (shard, *id, Presence::Came))), &columns);
             }
         }
+        (ids.len(), bytes)
     }
 
     /// Adds one block of appended facts to a path's index if `sign` is 1, and removes it if that is -1.
@@ -188,6 +142,79 @@ impl<'a> Shards<'a> {
             }
         }
     }
+}
+
+/// For a path of several lookups, the keys of the parent's copies that refer to each key.
+pub struct Referrers<'a> {
+    pub plan: &'a Plan,
+    pub numbers: &'a [u64],
+    pub bag: Bag<'a>,
+}
+
+impl Referrers<'_> {
+    /// Notes what copies refer to on some children of their path. `versions` has one row of each copy for each of the `signs`,
+    /// which tells whether that version comes or goes.
+    pub fn link(&mut self, path: usize, children: &[usize], copies: &[Update], versions: Vec<&[u8]>, signs: &[i64]) {
+        let is_key = |column| children.iter().any(|child| self.plan.keys[*child].columns.contains(&column));
+        let (len, columns) = (versions.len(), decode(&self.plan.shape.paths[path].types, versions, is_key));
+        for &child in children {
+            let (keys, mut links) = (self.plan.keys[child].each(&columns, len), Vec::new());
+            for (first, copy) in (0..).step_by(signs.len()).zip(copies) {
+                if signs.len() == 1 || keys.get(first) != keys.get(first + 1) {
+                    links.extend((first..).zip(signs).filter_map(|(at, sign)| Some((copy, keys.get(at)?, *sign))));
+                }
+            }
+            let stored = StoredKeys::new(self.numbers[child], links.iter().map(|(copy, key, _)| (copy.shard, *key)));
+            for (keys, links) in stored.hashed().chunks(PREFETCH_KEYS).zip(links.chunks(PREFETCH_KEYS)) {
+                self.bag.prefetch(keys);
+                keys.iter().zip(links).for_each(|(key, (copy, _, sign))| self.bag.add(*key, copy.key, *sign));
+            }
+        }
+    }
+}
+
+impl<'a> Shards<'a> {
+    pub fn open(
+        plan: &'a Plan,
+        numbers: &'a [u64],
+        (cache, cells): (&'a RefCell<Cache>, &'a RefCell<Cells>),
+        tables: Tables<'a>,
+    ) -> Self {
+        let cache_bytes_max = CACHE_BYTES_MAX.min(tables.cache_room() / 2);
+        cells.borrow_mut().bytes_max = tables.cache_room() - cache_bytes_max;
+        Self {
+            plan,
+            numbers,
+            cache,
+            cache_bytes_max,
+            cells,
+            have_spilled: tables.have_spilled(),
+            stored: IndexedFacts::open(plan, numbers, tables),
+            copies: tables.map(slot::COPIES),
+            referrers: Referrers { plan, numbers, bag: tables.bag(slot::REFERRERS) },
+        }
+    }
+
+    /// Stores or removes copies, as the tag of their messages says.
+    pub fn set_copies(&mut self, path: usize, updates: &[Update], tag: u8) {
+        let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
+        let cells = &mut *self.cells.borrow_mut();
+        match tag {
+            tag::LOAD if !cells.is_first_epoch() => updates.iter().for_each(|update| cells.heavy[path].follow(*update)),
+            tag::DROP => updates.iter().for_each(|update| cells.heavy[path].unfollow(*update)),
+            _ => {}
+        }
+        let (len, slots) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
+        for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
+            self.copies.prefetch(keys);
+            for (key, update) in keys.iter().zip(updates) {
+                if tag != tag::LOAD {
+                    slots.invalidate(update.key);
+                }
+                if tag != tag::DROP { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
+            }
+        }
+    }
 
     /// Removes all that a shard has stored for retired paths.
     pub fn retire(&mut self, shard: Vnode, change: &PlanChange, out: &mut dyn Emit) {
@@ -195,11 +222,11 @@ impl<'a> Shards<'a> {
         self.copies.for_each(shard, |key, _| keys.extend(change.has_retired(key).then(|| key.to_vec())));
         out.has_read(keys.len(), self.copies.size(shard) as usize);
         keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
-        for bag in [&mut self.postings.bag, &mut self.referrers.bag] {
+        for bag in [&mut self.stored.postings.bag, &mut self.referrers.bag] {
             let retired = change.retired_entries(|visit| bag.for_each_term(shard, u64::MAX, visit), |key, _| key, out);
             retired.iter().for_each(|(key, row, count)| bag.discard(Key::new(shard, key), row, *count));
         }
-        let ranges = &mut self.ranges.0;
+        let ranges = &mut self.stored.ranges.0;
         let retired = change.retired_entries(|visit| ranges.for_each_term(shard, u64::MAX, visit), |key, _| key, out);
         retired.iter().for_each(|(key, row, count)| ranges.discard(Key::new(shard, key), row, *count));
     }

@@ -22,6 +22,7 @@ mod series;
 mod simple;
 mod sorting;
 mod star;
+mod stored;
 mod top;
 mod unnest;
 mod watermark;
@@ -33,9 +34,9 @@ pub use deadlines::Deadlines;
 pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
-pub use join::StoredInput;
 pub use operator::*;
 pub use records::{Neighbours, Outbox, Payloads, Record, Records};
+pub use stored::StoredInput;
 pub use watermark::Watermarks;
 
 use crate::watermark::watermark_of;

@@ -177,8 +177,8 @@ pub trait Operator: Send {
         false
     }
 
-    /// What it has stored of one input, if it is a join.
-    fn stored_input<'a>(&'a self, _input: usize, _tables: Tables<'a>) -> Option<StoredInput<'a>> {
+    /// What it has stored of one input, if it is a join or a kernel.
+    fn stored_input<'a>(&'a self, _input: usize, _tables: Tables<'a>) -> Option<Box<dyn StoredInput + 'a>> {
         None
     }
 

@@ -39,6 +39,25 @@ fn with_ids<'a>(pages: impl Iterator<Item = (u64, &'a [u8])>) -> (Vec<RowId>, Ro
     (ids, Rows::Packed(rows))
 }
 
+/// The rows in the row codec, with NULL in the columns that are not kept.
+fn unpack<'a>(
+    rows: &Rows,
+    types: &[Type],
+    is_kept: impl Fn(usize) -> bool,
+    plain: &'a mut Vec<u8>,
+) -> Vec<StoredRow<'a>> {
+    let mut buffer = FieldBuffer::default();
+    let (fields, mut ends) = (rows.fields(types, is_kept, &mut buffer), vec![0]);
+    for row in 0..rows.len() {
+        fields.iter().for_each(|fields| plain.extend_from_slice(fields.get(row).unwrap_or(&&[0xff][..])));
+        ends.push(plain.len());
+    }
+    ends.windows(2)
+        .zip(rows.counts())
+        .map(|(ends, count)| StoredRow { bytes: &plain[ends[0]..ends[1]], count })
+        .collect()
+}
+
 impl<'a> Block<'a> {
     /// Writes as many of the first rows as fit into a block, and returns how many those are.
     pub fn write(number: u64, time: Timestamp, types: &[Type], rows: &[StoredRow], out: &mut Vec<u8>) -> usize {
@@ -112,6 +131,17 @@ impl Blocks<'_> {
         }
     }
 
+    /// Removes some rows of a block. The others get new ids. `stays` has an element for each row, and at least one is true.
+    pub fn retain(&mut self, vnode: Vnode, block: u64, types: &[Type], stays: &[bool]) {
+        let ((_, old), time) = (self.rows(vnode, block), self.time(vnode, block).expect("the block is here"));
+        let (mut plain, mut bytes) = (Vec::new(), Vec::new());
+        let rows = unpack(&old, types, |_| true, &mut plain).into_iter().zip(stays);
+        let rows = Vec::from_iter(rows.filter_map(|(row, stays)| stays.then_some(row)));
+        assert_eq!(Block::write(block, time, types, &rows, &mut bytes), rows.len(), "fewer rows fit into a block");
+        self.remove(vnode, block);
+        self.append(vnode, Block::read(&bytes));
+    }
+
     /// Makes all but some columns of a block NULL. Its rows keep their ids. Returns how many they are, and their former size.
     pub fn erase(
         &mut self,
@@ -122,14 +152,8 @@ impl Blocks<'_> {
     ) -> (usize, usize) {
         let (mut erased, mut len, mut bytes) = (Vec::new(), 0, 0);
         for (number, page) in self.pages(vnode, block) {
-            let ((_, old), mut buffer) = (with_ids([(number, page)].into_iter()), FieldBuffer::default());
-            let (fields, mut plain, mut ends) = (old.fields(types, &is_kept, &mut buffer), Vec::new(), vec![0]);
-            for row in 0..old.len() {
-                fields.iter().for_each(|fields| plain.extend_from_slice(fields.get(row).unwrap_or(&&[0xff][..])));
-                ends.push(plain.len());
-            }
-            let row = |(bounds, count): (&[usize], i64)| StoredRow { bytes: &plain[bounds[0]..bounds[1]], count };
-            let (rows, mut new) = (Vec::from_iter(ends.windows(2).zip(old.counts()).map(row)), Vec::new());
+            let ((_, old), mut plain) = (with_ids([(number, page)].into_iter()), Vec::new());
+            let (rows, mut new) = (unpack(&old, types, &is_kept, &mut plain), Vec::new());
             Packer::new(types, &rows).write(0..rows.len(), PackedPage(page).time(), &mut new);
             erased.push((number, new));
             (len, bytes) = (len + old.len(), bytes + page.len());

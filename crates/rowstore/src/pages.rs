@@ -164,20 +164,30 @@ impl Pages<'_> {
             }
             number += 1;
         };
-        let (count, place) = (old_count.checked_add(change.count)?, id as usize % PAGE_ROWS_MAX);
-        self.0.update(Key::new(vnode, Sortable::new(id >> ROW_BITS).bytes()), |page, out| {
-            let mut rows: Vec<StoredRow> = page.map(Page::read).unwrap_or_default().collect();
-            rows.resize(rows.len().max(place + 1), change);
-            rows[place] = StoredRow { bytes: if count == 0 { &[] } else { change.bytes }, count };
-            while rows.len() < PAGE_ROWS_MAX && rows.pop_if(|row| row.count == 0).is_some() {}
-            Page::write(&rows, out);
-            if rows.is_empty() { Update::Remove } else { Update::Put }
-        });
+        let count = old_count.checked_add(change.count)?;
+        self.set(vnode, RowId(id), StoredRow { bytes: if count == 0 { &[] } else { change.bytes }, count });
         let presence = match (old_count != 0, count != 0) {
             (false, true) => Presence::Came,
             (true, false) => Presence::Went,
             _ => Presence::Stayed,
         };
         Some((RowId(id), presence))
+    }
+
+    /// Removes all copies of a stored row.
+    pub fn remove(&mut self, vnode: Vnode, id: RowId) {
+        self.set(vnode, id, StoredRow { bytes: &[], count: 0 });
+    }
+
+    fn set(&mut self, vnode: Vnode, RowId(id): RowId, row: StoredRow) {
+        let place = id as usize % PAGE_ROWS_MAX;
+        self.0.update(Key::new(vnode, Sortable::new(id >> ROW_BITS).bytes()), |page, out| {
+            let mut rows: Vec<StoredRow> = page.map(Page::read).unwrap_or_default().collect();
+            rows.resize(rows.len().max(place + 1), row);
+            rows[place] = row;
+            while rows.len() < PAGE_ROWS_MAX && rows.pop_if(|row| row.count == 0).is_some() {}
+            Page::write(&rows, out);
+            if rows.is_empty() { Update::Remove } else { Update::Put }
+        });
     }
 }

@@ -9,6 +9,8 @@
 //! A join may also explode on rows that none of its many readers wants. Then it is narrowed although no view is stopped:
 //! see [`ViewId::narrowing`].
 //!
+//! A kernel's store of facts counts as a join with one input. It never explodes, so it is narrowed only on request.
+//!
 //! A narrowed join no longer has the contents that it was planned with, so no later view may share it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -104,13 +106,13 @@ pub fn conditions_by_input(
     stopped: &BTreeSet<ViewId>,
     join: NodeId,
 ) -> Vec<(Want, [Option<Expr>; 2])> {
-    let mut wants = Wants::new(graphs, stopped, None);
+    let mut wants = Wants { required: [join].into(), ..Wants::new(graphs, stopped, None) };
     let Some((left_width, commutes)) = wants.join(join) else { return Vec::new() };
     let condition = |want: &Want, side: usize| {
         let conjuncts = want.conjuncts.iter().filter(|it| commutes[side] && is_on(it, side, left_width));
         Expr::all(conjuncts.map(|conjunct| conjunct.remap(&|column| column - side * left_width)).collect())
     };
-    let wants = wants.of(Stream { node: join, output: 0 });
+    let wants = wants.of_output(join);
     wants.iter().map(|want| (want.clone(), [0, 1].map(|side| condition(want, side)))).collect()
 }
 
@@ -190,10 +192,28 @@ impl<'a> Wants<'a> {
     /// input. `None` for any other node, and for a join that can fail, since filtering its input would hide errors.
     fn join(&self, id: NodeId) -> Option<(usize, [bool; 2])> {
         let node = self.node(id)?;
+        let left_width = || Some(self.node(node.inputs[0].node)?.outputs.get(node.inputs[0].output as usize)?.len());
+        if matches!(node.task, Task::Facts(_)) && self.required.contains(&id) && !self.is_stamped(node.inputs[0].node) {
+            return Some((left_width()?, [true, false]));
+        }
         let Task::Op(Op::Join(join)) = &node.task else { return None };
         let mut exprs = join.keys.iter().flat_map(|key| [&key.left, &key.right]).chain(&join.condition);
-        let left_width = self.node(node.inputs[0].node)?.outputs.get(node.inputs[0].output as usize)?.len();
-        (!exprs.any(can_fail)).then_some((left_width, [join.kind != JoinKind::Full, join.kind == JoinKind::Inner]))
+        (!exprs.any(can_fail)).then_some((left_width()?, [join.kind != JoinKind::Full, join.kind == JoinKind::Inner]))
+    }
+
+    /// Whether a node feeds a [complete](crate::kernel::coverage) store, which keeps all rows for views that are yet to come.
+    fn is_stamped(&self, id: NodeId) -> bool {
+        self.node(id).is_some_and(|node| match node.task {
+            Task::Select(_) => self.is_stamped(node.inputs[0].node),
+            _ => node.task == Task::Stamp,
+        })
+    }
+
+    /// What is wanted of a join's output, or of the kernel that reads a store of facts.
+    fn of_output(&mut self, join: NodeId) -> Rc<[Want]> {
+        let mut readers = self.readers.get(&Stream { node: join, output: 0 }).into_iter().flatten().map(|(id, _)| *id);
+        let kernel = readers.find(|id| self.node(*id).is_some_and(|node| matches!(node.task, Task::Kernel(_))));
+        self.of(Stream { node: kernel.unwrap_or(join), output: 0 })
     }
 
     fn narrowing(&mut self, join: NodeId) -> Narrowing {
@@ -215,7 +235,7 @@ impl<'a> Wants<'a> {
             let conjuncts = conjuncts.map(|conjunct| conjunct.remap(&|column| column - side * left_width));
             Want { conjuncts: conjuncts.collect(), ..*want }
         };
-        let wants: Vec<Want> = self.of(Stream { node: join, output: 0 }).iter().map(of_side).collect();
+        let wants: Vec<Want> = self.of_output(join).iter().map(of_side).collect();
         let filters: BTreeSet<&Conjuncts> = wants.iter().map(|want| &want.conjuncts).collect();
         let is_worthwhile = filters.len() <= FILTERS_MAX || self.required.contains(&join);
         let is_narrowed = is_worthwhile && !filters.contains(&Conjuncts::new());

@@ -242,7 +242,13 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 let inputs = self.narrow(id, inputs, &known);
                 let vertex = self.add(id, role, stage, inputs, &node.outputs);
                 self.circuit.origins.extend(origin.map(|origin| (vertex, origin)));
-                let narrowing = self.circuit.narrowings.get(&id).filter(|_| !self.restored.contains(&id));
+                let narrowed = match node.task {
+                    Task::Facts(_) => None,
+                    Task::Kernel(_) => Some(node.inputs[0].node),
+                    _ => Some(id),
+                };
+                let narrowing =
+                    narrowed.and_then(|it| self.circuit.narrowings.get(&it)).filter(|_| !self.restored.contains(&id));
                 self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;

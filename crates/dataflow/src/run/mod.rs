@@ -156,9 +156,12 @@ impl<'a> Run<'a> {
             }
         }
         for purge in circuit.purges.iter().filter(|purge| is_opening && circuit.vertices[purge.vertex].stage == stage) {
+            if self.has_backlog(purge.vertex) {
+                continue;
+            }
             self.timed(purge.vertex, |run| {
                 let reading = |bytes| run.probe.reads.add_rows(0, bytes as usize);
-                purge.advance(&circuit.vertices[purge.vertex], state, epoch, run.owned, reading);
+                purge.advance(circuit, state, epoch, run.owned, reading);
             });
         }
         if is_opening {

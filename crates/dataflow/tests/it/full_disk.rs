@@ -2,6 +2,7 @@
 
 use freshet_dataflow::local::Local;
 use freshet_plan::Value;
+use freshet_plan::kernel::Strategy;
 use freshet_protocol::ViewId;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::kept::InputAfter;
@@ -95,5 +96,63 @@ fn a_full_worker_costs_a_view_over_a_retention_no_rows() {
         local.seal();
         assert_eq!(local.select("first").unwrap(), [[10_000, 9999, 10_000]], "{join}");
         assert_eq!(local.select("second").unwrap(), [[10, 9, 10]], "{join}");
+    }
+}
+
+/// One fact in fifty is wanted by both views, so no block can simply go.
+#[test]
+fn full_disk_stops_star_sharer() {
+    for key in ["", "PRIMARY KEY"] {
+        let mut local = Local::spilling(1, 0);
+        local.alter(|catalog| Ok::<_, ()>(std::mem::replace(&mut catalog.strategy, Strategy::AlwaysKernel))).unwrap();
+        local.settle();
+        let query =
+            "SELECT count(*), sum(y + z)::bigint, count(body || y) AS n FROM a JOIN b ON b.id = x JOIN c ON c.id = y
+                     WHERE a.id >= (SELECT max(at) FROM clock)";
+        local.define(&format!(
+            "CREATE TABLE a (id BIGINT {key}, x BIGINT, body TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY, y BIGINT);
+             CREATE TABLE c (id BIGINT PRIMARY KEY, z BIGINT); CREATE TABLE clock (id INT PRIMARY KEY, at BIGINT);
+             CREATE MATERIALIZED VIEW hog AS {query}; CREATE MATERIALIZED VIEW small AS {query} AND length(body) < 10"
+        ));
+        local.settle();
+        let table = *local.catalog().tables.keys().next().unwrap();
+        let fact = |id: i64, is_short| {
+            vec![Value::Int(id), Value::Int(id % 3), Value::Text(format!("{id:0$}", if is_short { 1 } else { 500 }))]
+        };
+        local.write(table, Operation::Insert, &Vec::from_iter((0..6000).map(|id| fact(id, id % 50 == 0))));
+        local.insert("b", &[[0, 1], [1, 1], [2, 1]]);
+        local.insert("c", &[[1, 10], [2, 20]]);
+        local.insert("clock", &[[0, 0]]);
+        local.seal();
+        local.checkpoint();
+        local.fill_disks();
+
+        let (hogs, before) = meter(&mut local);
+        // Beside a keyed table and its recent changes, no view has a third of the state.
+        assert!(hogs == [local.view("hog")] || !key.is_empty() && hogs.is_empty(), "{hogs:?}");
+        local.stop(Failure::out_of_memory(local.view("hog")));
+        local.seal();
+        let request = local.view("small").narrowing();
+        assert!(meter(&mut local).0 == [request] || !key.is_empty());
+        local.stop(Failure::out_of_memory(request));
+        for _ in 0..20 {
+            local.seal();
+            local.checkpoint();
+        }
+        let (_, stored) = meter(&mut local);
+        assert!(stored < before - 2_500_000, "{stored} of {before} bytes are left");
+
+        local.write(table, Operation::Insert, &[fact(3001, true), fact(3002, false)]);
+        local.insert("b", &[[0, 2]]);
+        local.insert("c", &[[1, 100]]);
+        local.insert("clock", &[[0, 3000]]);
+        local.seal();
+        let rows = [[61, 20 * 22 + 41 * 101, 61]];
+        assert_eq!(local.select("small").unwrap(), rows);
+        local.crash(2);
+        local.define(&format!("CREATE MATERIALIZED VIEW later AS {query}"));
+        local.settle();
+        assert_eq!(local.select("small").unwrap(), rows);
+        assert_eq!(local.select("later").unwrap()[0][0], if key.is_empty() { 3002 } else { 3000 });
     }
 }

@@ -309,6 +309,13 @@ impl Player<'_> {
                 self.local.stop_together(failures);
             }
         }
+        // A kernel is narrowed only if a worker asks for that.
+        let views = self.local.catalog().views.iter().filter(|(_, view)| view.materialized.is_some());
+        let requests = views.map(|(id, _)| id.narrowing()).filter(|it| !self.local.stopped().contains(it));
+        let requests = Vec::from_iter(requests.map(Failure::out_of_memory));
+        if names.len() % 2 == 1 && !requests.is_empty() {
+            self.local.stop_together(requests);
+        }
         Ok(())
     }
 

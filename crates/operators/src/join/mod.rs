@@ -37,8 +37,9 @@ use self::meeting::Meeting;
 use self::place::{Dealer, Place};
 use self::shape::Shape;
 use self::side::Alone;
-pub use self::stored::StoredInput;
+use self::stored::StoredSide;
 use self::tag::{Inbox, Tag};
+use crate::StoredInput;
 use crate::change::Change;
 use crate::layout::Layout;
 use crate::{Context, Division, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, counts};
@@ -201,8 +202,8 @@ impl Operator for Join {
         true
     }
 
-    fn stored_input<'a>(&'a self, side: usize, tables: Tables<'a>) -> Option<StoredInput<'a>> {
-        Some(StoredInput::open(&self.shape, side, tables))
+    fn stored_input<'a>(&'a self, side: usize, tables: Tables<'a>) -> Option<Box<dyn StoredInput + 'a>> {
+        Some(Box::new(StoredSide::open(&self.shape, side, tables)))
     }
 
     fn wake(&self) -> Wake {

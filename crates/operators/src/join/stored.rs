@@ -11,6 +11,7 @@ use freshet_state::{Key, Tables};
 use super::kept::Kept;
 use super::place::Place;
 use super::shape::Shape;
+use crate::StoredInput;
 use crate::layout::Layout;
 
 /// A sample of a vnode has rows of about so many bytes.
@@ -20,25 +21,30 @@ const SAMPLE_BYTES: u64 = 16 << 10;
 type Entry = ((Vec<u8>, Vec<u8>), i64);
 
 /// The rows of one input. Conditions on them are over the input's columns, all of which the join must keep.
-pub struct StoredInput<'a> {
+pub struct StoredSide<'a> {
     layout: &'a Layout,
     /// The rows of each place, and their counts of matches.
     tables: Vec<Kept<'a>>,
 }
 
-impl<'a> StoredInput<'a> {
+impl<'a> StoredSide<'a> {
     pub(super) fn open(shape: &'a Shape, side: usize, tables: Tables<'a>) -> Self {
         let of_place = |place: Place| [place.rows(shape, side, tables), Kept::Ordered(place.matches(side, tables))];
         Self { layout: &shape.sides[side].layout, tables: Place::ALL.into_iter().flat_map(of_place).collect() }
     }
 
-    /// About how many bytes they take in a vnode.
-    pub fn size(&self, vnode: Vnode) -> u64 {
+    fn test(&self, entries: &[Entry], condition: &Program) -> BooleanArray {
+        let columns = self.layout.decode(entries.iter().map(|((key, row), _)| (&key[..], &row[..])));
+        condition.evaluate(&columns, entries.len()).0.as_boolean().clone()
+    }
+}
+
+impl StoredInput for StoredSide<'_> {
+    fn size(&self, vnode: Vnode) -> u64 {
         self.tables.iter().map(|table| table.size(vnode)).sum()
     }
 
-    /// For each condition, the share of a vnode's bytes that satisfy it, by a sample. `None` stands for true.
-    pub fn shares(&self, vnode: Vnode, conditions: &[Option<Program>]) -> Vec<f64> {
+    fn shares(&self, vnode: Vnode, conditions: &[Option<Program>]) -> Vec<f64> {
         let sample: Vec<Entry> = self.tables.iter().flat_map(|table| entries(table, vnode, SAMPLE_BYTES)).collect();
         let size = |((key, row), _): &Entry| key.len() + row.len() + 2;
         let share = |condition: &Program| {
@@ -50,8 +56,7 @@ impl<'a> StoredInput<'a> {
         conditions.iter().map(|condition| condition.as_ref().map_or(1.0, share)).collect()
     }
 
-    /// Deletes the rows of a vnode that are not `wanted`, and emits nothing for that. No such row may come again.
-    pub fn retain(&mut self, vnode: Vnode, wanted: &Program) {
+    fn retain(&mut self, vnode: Vnode, wanted: &Program) {
         for table in 0..self.tables.len() {
             for entries in entries(&self.tables[table], vnode, u64::MAX).chunks(BATCH_ROWS_MAX) {
                 let passes = self.test(entries, wanted);
@@ -60,11 +65,6 @@ impl<'a> StoredInput<'a> {
                 }
             }
         }
-    }
-
-    fn test(&self, entries: &[Entry], condition: &Program) -> BooleanArray {
-        let columns = self.layout.decode(entries.iter().map(|((key, row), _)| (&key[..], &row[..])));
-        condition.evaluate(&columns, entries.len()).0.as_boolean().clone()
     }
 }
 
