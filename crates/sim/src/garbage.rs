@@ -22,6 +22,9 @@ fn busy_scenario(seed: u64, dice: &mut Dice) -> Scenario {
         admin_pause: Duration::from_secs(3),
         spilling: seed % 2 == 1,
         hasty_collector: true,
+        chain_links_max: 2,
+        checkpoint_interval: Duration::from_millis(500),
+        checkpoint_stretch: 1,
         ..Scenario::drill(dice, Some(4), WARM_UP + STAY + GARBAGE_AGE_MAX)
     }
 }

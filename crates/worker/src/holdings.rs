@@ -37,6 +37,7 @@ pub struct Holdings {
     uncommitted: Option<Part>,
     /// Of our newest part in the log.
     pub changed_bytes: u64,
+    pub object_bytes: BTreeMap<ObjectKey, u64>,
     pub sweep: Sweep,
     pub recent_saves: RecentSaves,
     /// What that part refers to in the store.
@@ -63,9 +64,9 @@ impl Holdings {
 
     /// The log has named this part. Gives its step, unless that is old news.
     pub fn commit(&mut self, index: Extent) -> Option<Step> {
-        let Part { saved, chains, changed_bytes, sweep, adoption } =
+        let Part { saved, chains, object_bytes, changed_bytes, sweep, adoption } =
             self.uncommitted.take_if(|part| part.saved.index == index)?;
-        (self.changed_bytes, self.sweep) = (changed_bytes, sweep);
+        (self.object_bytes, self.changed_bytes, self.sweep) = (object_bytes, changed_bytes, sweep);
         let runs = chains.values().flat_map(|chain| &chain.runs).copied();
         let extents = distinct_links(&chains).into_iter().chain(runs);
         self.stored_bytes = extents.map(|extent| u64::from(extent.len)).sum();

@@ -271,6 +271,7 @@ impl Worker {
             merged: member.merging.as_ref().map(|merging| merging.changes.clone()).unwrap_or_default(),
             pending: Some(member.merging.as_ref().and_then(Merging::pending).unwrap_or(member.keys.pending())),
             chains: self.holdings.owned_chains(),
+            object_bytes: self.holdings.object_bytes.clone(),
             changed_bytes: self.holdings.changed_bytes,
             chain_epochs_max: self.holdings.recent_saves.note(Instant::now(), upto.epoch),
             room: self.room(),

@@ -31,7 +31,7 @@ use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::step::Step;
-use freshet_protocol::{Extent, Vnode};
+use freshet_protocol::{Extent, ObjectKey, Vnode};
 use freshet_store::{Block, Room};
 
 use crate::node::breathe;
@@ -74,6 +74,8 @@ pub struct Save {
     pub late_rows: u64,
     /// At `after`.
     pub chains: Chains,
+    /// The [`Part::object_bytes`] of the checkpoint at `after`.
+    pub object_bytes: BTreeMap<ObjectKey, u64>,
     /// The [`Part::changed_bytes`] of the checkpoint at `after`.
     pub changed_bytes: u64,
     /// `None` if chains are only to be added to.
@@ -119,6 +121,8 @@ pub struct Part {
     pub saved: Saved,
     /// Of every owned vnode.
     pub chains: Chains,
+    /// The sizes of the objects that its links are in, as far as this worker has written them.
+    pub object_bytes: BTreeMap<ObjectKey, u64>,
     /// The size of its sections, but for those that are rewrites.
     pub changed_bytes: u64,
     pub sweep: Sweep,
@@ -240,6 +244,7 @@ impl Captured {
             upto: step @ Step { epoch: upto, .. },
             late_rows,
             mut chains,
+            mut object_bytes,
             changed_bytes,
             chain_links_max,
             merged,
@@ -277,13 +282,13 @@ impl Captured {
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.position_of(*vnode));
         let links = pack(Packer::new(changed_bytes), pieces, &destination.arrangement).await;
         let link_bytes: u64 = links.iter().map(|(link, _)| link.size() as u64).sum();
-        let object_bytes = match store.is_directory() {
+        let object_bytes_max = match store.is_directory() {
             true => (link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
             false => BUCKET_OBJECT_BYTES,
         };
         let (mut object, mut objects) = (destination.draft.object(upto), Vec::new());
         for (link, vnodes) in links {
-            if object.size() >= object_bytes {
+            if object.size() >= object_bytes_max {
                 objects.push(std::mem::replace(&mut object, destination.draft.object(upto)));
             }
             let link = object.push(link);
@@ -294,11 +299,14 @@ impl Captured {
         }
         let mut index = Index::new(&chains);
         index.pending = pending;
+        let linked = BTreeSet::from_iter(index.objects().iter().copied());
         let index = object.push(Block::of(&index));
         tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, link_bytes, copied_bytes, index_bytes = index.len, "saving");
         let runs = changes.iter().flat_map(|change| &change.added).map(|run| run.object);
         let others = runs.chain(objects.iter().map(|object| object.key())).collect();
         objects.push(object);
+        object_bytes.extend(objects.iter().map(|object| (object.key(), object.size())));
+        object_bytes.retain(|object, _| linked.contains(object));
         store.put_all(objects, frees_room).await;
         // The leader checks that the index is in the real store. A copy may have stood in its place for another upload.
         store.check_objects(&others).await.map_err(|error| RunError(error.to_string()))?;
@@ -306,6 +314,7 @@ impl Captured {
         Ok(Part {
             saved: Saved { step, index, late_rows, journal_bytes: self.journal_bytes },
             chains,
+            object_bytes,
             changed_bytes,
             sweep,
             adoption,

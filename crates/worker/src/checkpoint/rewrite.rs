@@ -1,8 +1,8 @@
 //! Chooses the vnodes to save whole, which starts their chains afresh.
 //!
-//! A chain comes due only when about as much has been added to it as a rewrite costs.
+//! A chain comes due only when about as much has been added to it as a rewrite costs, or when it keeps far more in the store.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -31,6 +31,9 @@ const BYTES_PER_CHANGED_BYTE: u64 = 2;
 const BYTES_MIN: u64 = 2 * 1024 * 1024;
 /// A chain that is so much too long or too old does not wait for others.
 const URGENT: f64 = 1.25;
+/// The oldest chains are rewritten if that frees so many times their size in the store, and this much more.
+const FREED_PER_REWRITTEN_BYTE: u64 = 4;
+const FREED_BYTES_MIN: u64 = 8 << 20;
 
 /// When the recent checkpoints were taken. A chain knows only its first epoch, and these tell how fast epochs pass.
 #[derive(Default)]
@@ -52,8 +55,37 @@ fn has_sparse_links(save: &Save) -> bool {
     link_bytes > save.chains.values().fold(BYTES_MIN, |sum, chain| sum.saturating_add(chain.bytes))
 }
 
-/// The most overdue first.
+/// The oldest chains, if they are small, and alone keep large objects in the store. One that gets a few bytes in each
+/// checkpoint would otherwise keep all of those checkpoints whole.
+fn hoarders(save: &Save, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
+    let mut by_age =
+        Vec::from_iter(save.chains.iter().filter_map(|(vnode, chain)| Some((chain.links.first()?.object, *vnode))));
+    by_age.sort_unstable();
+    let (mut objects, mut freed, mut cost, mut worthwhile) = (save.object_bytes.iter().peekable(), 0, 0, 0);
+    for (position, (_, vnode)) in by_age.iter().enumerate() {
+        cost += size(*vnode);
+        if cost > BYTES_MIN || save.is_leaving(*vnode) {
+            break;
+        }
+        let oldest_left = by_age.get(position + 1).map(|(object, _)| object);
+        while let Some((_, bytes)) = objects.next_if(|(object, _)| oldest_left.is_none_or(|left| *object < left)) {
+            freed += bytes;
+        }
+        if freed >= FREED_PER_REWRITTEN_BYTE * cost + FREED_BYTES_MIN {
+            worthwhile = position + 1;
+        }
+    }
+    by_age[..worthwhile].iter().map(|(_, vnode)| *vnode).collect()
+}
+
+/// Each once, and the most useful first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
+    let mut seen = BTreeSet::new();
+    hoarders(save, &size).into_iter().chain(overdue(save, links_max, &size)).filter(|it| seen.insert(*it)).collect()
+}
+
+/// The most overdue first.
+fn overdue(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
     let (mut overdue, mut overdue_bytes, mut is_urgent) = (Vec::new(), 0u64, false);
     let state_bytes: u64 = save.chains.keys().map(|vnode| size(*vnode)).sum();
     let affordable = SUCCESSOR_BYTES * save.other_members.min(save.chains.len()) as f64 / state_bytes.max(1) as f64;
@@ -157,6 +189,23 @@ mod tests {
         assert_eq!(due(&save, 64, |_| 0).len(), 0);
         save.chains.values_mut().for_each(|chain| chain.links[0].len = 3 << 20);
         assert_eq!(due(&save, 64, |_| 0).len(), 10);
+    }
+
+    #[test]
+    fn a_small_chain_does_not_keep_dozens_of_large_checkpoints() {
+        let due_after = |checkpoints: u64| {
+            let mut save = save_of(2, 100, 0);
+            let link = |born| Extent {
+                object: ObjectKey { kind: Kind::State, born: Epoch(born), nonce: 0 },
+                offset: 0,
+                len: 1,
+            };
+            save.object_bytes = (1..=checkpoints).map(|born| (link(born).object, MIB)).collect();
+            save.chains.get_mut(&Vnode(0)).unwrap().links = vec![link(checkpoints)];
+            save.chains.get_mut(&Vnode(1)).unwrap().links = (1..=checkpoints).map(link).collect();
+            due(&save, 64, |vnode| if vnode == Vnode(0) { 3 * MIB } else { 100 })
+        };
+        assert_eq!([5, 12].map(due_after), [vec![], vec![Vnode(1)]]);
     }
 
     #[test]
