@@ -15,7 +15,7 @@ use futures::{FutureExt, pin_mut};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::Config;
-use crate::leader::{Leader, Reading, TICK};
+use crate::leader::{Leader, Reading, TICK, Watch};
 use crate::log::{Collector, Entry, Ledger, Log, Page, Record, write_page};
 use crate::merger::Merger;
 use crate::standby::{Memory, Refutation, stand_by};
@@ -122,102 +122,106 @@ impl Node {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (inherited, mut has_spoken, mut memory) = (leader.ledger().sealed().epoch, false, Memory::default());
         let mut confirming: Fuse<BoxFuture<Option<Instant>>> = Fuse::terminated();
-        let mut watching: Fuse<BoxFuture<Option<Instant>>> = Fuse::terminated();
+        let mut watching: Fuse<BoxFuture<Option<Watch>>> = Fuse::terminated();
         let mut early = pin!(Fuse::terminated());
         let error = loop {
             let (mut has_ticked, mut is_asked) = (false, false);
             tokio::select! {
-                biased;
-                entry = &mut appending => match entry {
-                    Ok(Some(entry)) => {
-                        leader.slow_store = self.log.read_latency.complaint();
-                        leader.committed(Instant::now(), &entry);
-                        let has_new_page = |record: &Record| matches!(record, Record::Paged(_) | Record::Merged(_));
-                        if leader.merged.is_none() && entry.records.iter().any(has_new_page) {
-                            merger.start(leader.ledger());
-                        }
-                    }
-                    lost => break lost.err(),
-                },
-                _ = ticks.tick() => {
-                    let now = Instant::now();
-                    has_ticked = true;
-                    self.tick(&mut leader, now);
-                    if let Some(collector) = collector.take_if(|_| now >= collect_at && !leader.is_resting()) {
-                        collect_began = now;
-                        collecting.set(collect(collector, leader.ledger().clone()).fuse());
-                    }
-                    if now >= compact_at && !leader.is_resting() {
-                        compact_at = now + collect_interval;
-                        let ledger = Arc::new(leader.ledger().clone());
-                        if compacting.is_terminated() {
-                            let (log, ledger) = (self.log.clone(), Arc::clone(&ledger));
-                            compacting.set(async move { log.compact(&ledger).await }.fuse());
-                        }
-                        if paging.is_terminated() {
-                            let (store, epochs_min) = (store.clone(), self.log.block_entries / 2);
-                            paging.set(async move { write_page(&store, &ledger, epochs_min).await }.fuse());
-                        }
-                    }
-                    if reading.is_terminated() && let Some(extent) = leader.wanted_page() {
-                        reading.set(read_page(store.clone(), extent).fuse());
-                    }
-                }
-                () = &mut early => {}
-                as_of = &mut confirming => as_of.into_iter().for_each(|it| leader.confirm_lease(Instant::now(), it)),
-                as_of = &mut watching => as_of.into_iter().for_each(|it| leader.watched(Instant::now(), it)),
-                _ = &mut advertising => {}
-                () = &mut compacting => {}
-                page = &mut paging => page.into_iter().for_each(|page| leader.page_written(page)),
-                progress = merger.progress() => leader.merged = merger.advance(progress, leader.ledger()),
-                (rested, outcome) = &mut collecting => {
-                    let rest = (collect_began.elapsed() * COLLECT_DUTY).min(collect_interval * COLLECT_DUTY);
-                    (collector, collect_at) = (Some(rested), Instant::now() + collect_interval.max(rest));
-                    leader.problem = outcome.err().map(|error| error.to_string());
-                }
-                (extent, page) = &mut reading => match page {
-                    Ok(page) => leader.page_read(extent, page),
-                    Err(error) => leader.problem = Some(error.to_string()),
-                },
-                event = self.network.recv() => {
-                    let (peer, welcome) = match event {
-                        // One that began with an entry which we have written has taken over a copy of the store.
-                        Event::Message(peer, Message::Succeeded(term, first_entry))
-                            if term > leader.ledger().term && first_entry >= leader.ledger().next_entry =>
-                        {
-                            peers.insert(peer);
-                            break None;
-                        }
-                        Event::Message(peer, Message::Witness(witness @ Witness { term, epoch, .. })) => {
-                            let is_admitted = leader.hear_witness(&peer, witness);
-                            let ledger = leader.ledger();
-                            // The real log may have had a term of the same number.
-                            let may_have_heard_us = term >= ledger.term && has_spoken;
-                            if is_admitted && epoch > if may_have_heard_us { ledger.sealed().epoch } else { inherited } {
-                                peers.insert(peer);
-                                memory.refutation = Some(Refutation { epoch, nonce: ledger.last_nonce });
-                                break None;
-                            }
-                            (peer, true)
-                        }
-                        Event::Message(peer, Message::Report(_) | Message::Request(_)) if !leader.door.has_admitted(&peer) => {
-                            (peer, true)
-                        }
-                        Event::Message(peer, message) => {
-                            is_asked = matches!(message, Message::Request(Request::Sync(_)));
-                            (peer.clone(), leader.receive(Instant::now(), &peer, message))
-                        }
-                        Event::Closed(peer) => (peer, false),
-                    };
-                    if welcome {
-                        peers.insert(peer);
-                    } else {
-                        self.network.close(&peer);
-                        leader.closed(&peer);
-                        peers.remove(&peer);
-                    }
-                }
-            }
+                           biased;
+                           entry = &mut appending => match entry {
+                               Ok(Some(entry)) => {
+                                   leader.slow_store = self.log.read_latency.complaint();
+                                   leader.committed(Instant::now(), &entry);
+                                   let has_new_page = |record: &Record| matches!(record, Record::Paged(_) | Record::Merged(_));
+                                   if leader.merged.is_none() && entry.records.iter().any(has_new_page) {
+                                       merger.start(leader.ledger());
+                                   }
+                               }
+                               lost => break lost.err(),
+                           },
+                           _ = ticks.tick() => {
+                               let now = Instant::now();
+                               has_ticked = true;
+                               self.tick(&mut leader, now);
+                               let has_work = |it: &Collector| !leader.is_resting() || !it.is_done_with(leader.ledger());
+                               if let Some(collector) = collector.take_if(|it| now >= collect_at && has_work(it)) {
+                                   collect_began = now;
+                                   collecting.set(collect(collector, leader.ledger().clone()).fuse());
+                               }
+                               if now >= compact_at && (!leader.is_resting() || leader.wants_last_page(now) || leader.wants_short_log()) {
+                                   compact_at = now + collect_interval;
+                                   let ledger = Arc::new(leader.ledger().clone());
+                                   if compacting.is_terminated() {
+                                       let (log, ledger) = (self.log.clone(), Arc::clone(&ledger));
+                                       let entries_min = if leader.begin_compaction() { 0 } else { log.block_entries };
+                                       compacting.set(async move { log.compact_after(&ledger, entries_min).await }.fuse());
+                                   }
+                                   if paging.is_terminated() {
+                                       let epochs_min = if leader.wants_last_page(now) { 1 } else { self.log.block_entries / 2 };
+            let store = store.clone();
+                                       paging.set(async move { write_page(&store, &ledger, epochs_min).await }.fuse());
+                                   }
+                               }
+                               if reading.is_terminated() && let Some(extent) = leader.wanted_page() {
+                                   reading.set(read_page(store.clone(), extent).fuse());
+                               }
+                           }
+                           () = &mut early => {}
+                           as_of = &mut confirming => as_of.into_iter().for_each(|it| leader.confirm_lease(Instant::now(), it)),
+                           watch = &mut watching => watch.into_iter().for_each(|it| leader.watched(Instant::now(), it)),
+                           _ = &mut advertising => {}
+                           () = &mut compacting => {}
+                           page = &mut paging => page.into_iter().for_each(|page| leader.page_written(page)),
+                           progress = merger.progress() => leader.merged = merger.advance(progress, leader.ledger()),
+                           (rested, outcome) = &mut collecting => {
+                               if Collector::has_seen_young(&rested) {
+                                   leader.note_young_segment(Instant::now());
+                               }
+                               let rest = (collect_began.elapsed() * COLLECT_DUTY).min(collect_interval * COLLECT_DUTY);
+                               (collector, collect_at) = (Some(rested), Instant::now() + collect_interval.max(rest));
+                               leader.problem = outcome.err().map(|error| error.to_string());
+                           }
+                           (extent, page) = &mut reading => match page {
+                               Ok(page) => leader.page_read(extent, page),
+                               Err(error) => leader.problem = Some(error.to_string()),
+                           },
+                           event = self.network.recv() => {
+                               let (peer, welcome) = match event {
+                                   // One that began with an entry which we have written has taken over a copy of the store.
+                                   Event::Message(peer, Message::Succeeded(term, first_entry))
+                                       if term > leader.ledger().term && first_entry >= leader.ledger().next_entry =>
+                                   {
+                                       peers.insert(peer);
+                                       break None;
+                                   }
+                                   Event::Message(peer, Message::Witness(witness @ Witness { term, epoch, .. })) => {
+                                       let is_admitted = leader.hear_witness(&peer, witness);
+                                       let ledger = leader.ledger();
+                                       // The real log may have had a term of the same number.
+                                       let may_have_heard_us = term >= ledger.term && has_spoken;
+                                       if is_admitted && epoch > if may_have_heard_us { ledger.sealed().epoch } else { inherited } {
+                                           peers.insert(peer);
+                                           memory.refutation = Some(Refutation { epoch, nonce: ledger.last_nonce });
+                                           break None;
+                                       }
+                                       (peer, true)
+                                   }
+                                   Event::Message(peer, message) if !leader.door.lets_through(&peer, &message) => (peer, true),
+                                   Event::Message(peer, message) => {
+                                       is_asked = matches!(message, Message::Request(Request::Sync(_)));
+                                       (peer.clone(), leader.receive(Instant::now(), &peer, message))
+                                   }
+                                   Event::Closed(peer) => (peer, false),
+                               };
+                               if welcome {
+                                   peers.insert(peer);
+                               } else {
+                                   self.network.close(&peer);
+                                   leader.closed(&peer);
+                                   peers.remove(&peer);
+                               }
+                           }
+                       }
             if appending.is_terminated() {
                 let (now, log, position) = (Instant::now(), &self.log, leader.ledger().position());
                 match leader.early_entry_at(now) {
@@ -239,9 +243,19 @@ impl Node {
                 let (log, position) = (self.log.clone(), leader.ledger().position());
                 confirming = async move { log.ends_at(position).await.then_some(now) }.boxed().fuse();
             }
-            if has_ticked && watching.is_terminated() && leader.wants_watch(now) {
+            if has_ticked
+                && watching.is_terminated()
+                && let Some(watch) = leader.wanted_watch(now)
+            {
                 let (log, position) = (self.log.clone(), leader.ledger().position());
-                watching = async move { log.is_vacant(position).await.then_some(now) }.boxed().fuse();
+                let is_last = async move {
+                    if watch.is_thorough {
+                        log.is_own_and_vacant(position).await
+                    } else {
+                        log.is_vacant(position).await
+                    }
+                };
+                watching = is_last.map(|is_last| is_last.then_some(watch)).boxed().fuse();
             }
             for peer in leader.hang_ups.drain(..) {
                 leader.door.forget(&peer);

@@ -55,6 +55,7 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     let mut tree = Tree::of(old);
     tree.edit("Table", |table| table.add("ahead_since", NONE))?;
     tree.edit("Ledger", |ledger| ledger.add("disowned", crate::tree::EMPTY))?;
+    tree.edit("Ledger", |ledger| ledger.add("abandoned_before", freshet_protocol::Epoch(0)))?;
     tree.edit("Work", |work| work.add("may_rest", true))?;
     tree.edit("Sealed", |sealed| sealed.add("may_rest", true))?;
     tree.replace("StoppedSince", |old: old::epochs::StoppedSince| {

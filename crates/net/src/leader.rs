@@ -53,6 +53,8 @@ pub struct LeaderLink {
     witnessed: (Term, Epoch),
     /// Whether any leader has admitted this process.
     was_admitted: bool,
+    /// Whether the last challenge was [`Admission::Provisional`], which does not count as that.
+    is_provisional: bool,
     /// Reads the entry that the leader's challenge has named.
     proving: Fuse<BoxFuture<'static, Result<Option<u64>, StoreError>>>,
     /// When the leader was last heard from.
@@ -77,6 +79,7 @@ impl LeaderLink {
             term,
             witnessed,
             was_admitted: false,
+            is_provisional: false,
             proving: Fuse::terminated(),
             heard,
             looking_since: None,
@@ -165,8 +168,9 @@ impl LeaderLink {
             Admission::Wait(trouble) => trouble.map(|trouble| {
                 LinkEvent::Refused(format!("the coordinator at {address} must first write a log entry, but {trouble}"))
             }),
-            Admission::Challenge(path) => {
-                let store = self.store.clone();
+            Admission::Challenge(ref path) | Admission::Provisional(ref path) => {
+                self.is_provisional = matches!(admission, Admission::Provisional(_));
+                let (store, path) = (self.store.clone(), path.clone());
                 self.proving = async move { store.digest(&path).await }.boxed().fuse();
                 None
             }
@@ -188,7 +192,8 @@ impl LeaderLink {
                 if self.peer != Some(peer) || term < self.term {
                     return None;
                 }
-                (self.term, self.witnessed.0, self.was_admitted) = (term, term, true);
+                (self.term, self.witnessed.0) = (term, term);
+                self.was_admitted |= !self.is_provisional;
                 (self.heard, self.looking_since) = (Instant::now(), None);
                 match &message {
                     Message::Order(_, Order::Run(work)) => self.witnessed.1 = self.witnessed.1.max(work.epoch),

@@ -4,6 +4,9 @@
 //! What the copy lacks is any log entry that is written from then on. So the leader has a new process read such an entry.
 //! A process that has been admitted once is known to read a living store, and shows later leaders only the nonce that
 //! they have published there. That takes no time at a change of leader.
+//!
+//! While the store takes no writes, there is no such entry. A gateway that has the last one may then read, until the next is
+//! written. Its store is the leader's own, or a copy that lacks nothing so far.
 
 use serde::{Deserialize, Serialize};
 
@@ -29,4 +32,6 @@ pub enum Admission {
     Challenge(String),
     /// The node's store lacks that entry.
     Refused,
+    /// As [`Admission::Challenge`], with an earlier entry. It admits a gateway only for reading, and only until the next entry.
+    Provisional(String),
 }

@@ -38,7 +38,7 @@ pub struct ObjectKey {
     /// The newest epoch that its writer knew. The log refuses to name an object that is too old, which is what makes
     /// it safe to collect one that it has not named.
     pub born: Epoch,
-    /// Random, so that no two writers collide.
+    /// It keeps any two writers from colliding. See [`ObjectKey::STAGED`], and [`crate::author`] for state.
     pub nonce: u64,
 }
 
@@ -46,6 +46,14 @@ impl ObjectKey {
     /// A staged segment is named as if it were born this many epochs from now, so that the collector spares it and the log
     /// still accepts it. That is two hours while no epoch comes early, which is how long a batch may take to be staged.
     pub const STAGED_EPOCHS: u64 = 72_000;
+    /// This bit is set in the nonce of a staged segment, and of no other that is written in this format.
+    pub const STAGED: u64 = 1 << 63;
+
+    /// The newest epoch that its writer knew, even if it was staged.
+    pub fn begun(self) -> Epoch {
+        let is_staged = self.kind == Kind::Segment && self.nonce & ObjectKey::STAGED != 0;
+        Epoch(self.born.0.saturating_sub(if is_staged { ObjectKey::STAGED_EPOCHS } else { 0 }))
+    }
 }
 
 impl fmt::Display for ObjectKey {

@@ -39,7 +39,7 @@ pub fn run_beside_a_copy(seed: u64) -> Result<(), String> {
     simulate(scenario, dice, visit, write).map(drop)
 }
 
-/// A gateway that starts while nothing can be written must name that cause, and must join once it has passed.
+/// A gateway that starts while nothing can be written must be vouched for and name that cause, and must join once it has passed.
 pub fn join_while_the_store_takes_no_writes(seed: u64) -> Result<(), String> {
     let mut dice = Dice::new(seed);
     let scenario = Scenario::drill(&mut dice, None, WARM_UP + 2 * STAY);
@@ -50,9 +50,11 @@ pub fn join_while_the_store_takes_no_writes(seed: u64) -> Result<(), String> {
             world.add(Role::Gateway);
             let uplink = world.uplinks().pop().expect("it was just added");
             sleep(STAY / 2).await;
-            let reason = uplink.cluster().refusal.clone().unwrap_or_default();
-            assert!(reason.contains("must first write a log entry, but the store"), "the gateway says {reason:?}");
+            let problems = uplink.cluster().status().map(|status| status.problems.clone()).unwrap_or_default();
+            assert!(format!("{problems:?}").contains("the store"), "the gateway says {problems:?}");
+            assert_eq!(uplink.sync().await, Ok(()), "the gateway can't serve reads");
             sleep(STAY).await;
+            assert!(uplink.drain("nobody".into()).await.is_ok(), "the gateway may still only read");
             assert!(uplink.cluster().has_leader() && uplink.cluster().refusal.is_none(), "the gateway has not joined");
         };
         join(ail(world, ailment, STAY), wait).await;

@@ -126,7 +126,7 @@ fn coalesce(extents: &[Extent]) -> Vec<Request> {
 impl Store {
     /// Starts an object under a fresh key. See [`ObjectKey::born`].
     pub fn object(&self, kind: Kind, born: Epoch) -> Object {
-        Object::new(ObjectKey { kind, born, nonce: self.nonce() })
+        Object::new(ObjectKey { kind, born, nonce: self.nonce() & !ObjectKey::STAGED })
     }
 
     /// Writes the object, and returns once it is durable.

@@ -33,9 +33,7 @@ use freshet_protocol::gateway::{
 use freshet_protocol::results::{Answer, Question, Reply, Shortfall, Source};
 use freshet_protocol::row_filters::{FilterUse, RowFilterId};
 use freshet_protocol::team::{Replica, Twin};
-use freshet_protocol::{
-    CatalogVersion, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, TeamId, Timestamp, Vnode,
-};
+use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank, TableId, TeamId, Timestamp, Vnode};
 use freshet_store::{Block, Store};
 use futures::StreamExt;
 use futures::future::select_ok;
@@ -213,21 +211,19 @@ impl Uplink {
     /// Stores a part of a batch that is too large to hold. It has no effect until a batch names the returned writes.
     pub async fn stage(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
         self.command(Command::Tell(Request::Staging));
-        self.store_ahead(writes, ObjectKey::STAGED_EPOCHS).await
+        self.store_ahead(writes, true).await
     }
 
-    /// Stores writes that are offered at once. Unlike staged ones, they can be collected as soon as they have expired.
+    /// Stores writes that are offered at once.
     pub async fn store_writes(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
-        self.store_ahead(writes, 0).await
+        self.store_ahead(writes, false).await
     }
 
-    async fn store_ahead(&self, writes: Vec<UnstoredWrite>, epochs: u64) -> Vec<Write> {
-        let born = Epoch(self.until(Cluster::sealed_epoch).await.0 + epochs);
-        let mut segment = self.store.object(Kind::Segment, born);
-        let batch = Upload { writes, ..Upload::default() }.place(&mut segment);
-        if segment.size() > 0 {
-            self.store.put(segment).await;
-        }
+    async fn store_ahead(&self, writes: Vec<UnstoredWrite>, is_staged: bool) -> Vec<Write> {
+        let mut shipment =
+            segments::Shipment::new(self.store.clone(), self.until(Cluster::sealed_epoch).await, is_staged);
+        let batch = shipment.place(Upload { writes, ..Upload::default() });
+        shipment.put().await;
         batch.writes
     }
 

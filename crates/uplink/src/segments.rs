@@ -3,28 +3,32 @@
 //! A batch is written at once if all earlier ones have their verdicts, or if others wait for its lock. Under load,
 //! segments start at a fixed pace and grow instead, which bounds the store's requests a second. Several are in flight,
 //! but they come out in the order they went in.
+//!
+//! A segment stays in the store for as long as any of its rows, so no two tables share one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshet_protocol::gateway::{Batch, Sequence, Write};
 use freshet_protocol::work::Slice;
-use freshet_protocol::{Epoch, Kind};
+use freshet_protocol::{Epoch, Kind, ObjectKey, TableId};
 use freshet_store::{Block, Object, Store};
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::Instant;
 
 use crate::Unanswered;
 use crate::requests::{LEADER_WAIT_MAX, Waiter};
 
-/// The longest that a batch lingers, and so at most 50 writes a second, beside one for each epoch and the full segments.
+/// The longest that a batch lingers, and so at most 50 writes a second for each table, beside one for each epoch and the full segments.
 const SEGMENT_INTERVAL: Duration = Duration::from_millis(20);
 /// A segment is closed at this size. It may exceed it by one batch.
 const SEGMENT_BYTES_FULL: usize = 8 * 1024 * 1024;
 /// Enough to keep the pace against a store that takes 300 ms a write. Beyond it, batches wait.
 const SEGMENTS_IN_FLIGHT_MAX: usize = 16;
+/// The most segments of one [`Shipment`] that are written at once.
+const PUTS_MAX: usize = 32;
 
 /// A write whose slices are not stored yet. Each is a block and its number of rows.
 pub type UnstoredWrite = Write<(Block, u32)>;
@@ -53,13 +57,46 @@ impl Upload {
     pub fn rows(&self) -> u64 {
         self.writes.iter().flat_map(|write| &write.slices).map(|(_, rows)| u64::from(*rows)).sum()
     }
+}
 
-    pub(crate) fn place(self, segment: &mut Object) -> Batch {
-        let Upload { mut batch, writes } = self;
+/// The segments that are written together, one for each table.
+pub(crate) struct Shipment {
+    store: Store,
+    newest: Epoch,
+    is_staged: bool,
+    segments: BTreeMap<TableId, Object>,
+}
+
+impl Shipment {
+    pub fn new(store: Store, newest: Epoch, is_staged: bool) -> Shipment {
+        Shipment { store, newest, is_staged, segments: BTreeMap::new() }
+    }
+
+    fn size(&self) -> u64 {
+        self.segments.values().map(Object::size).sum()
+    }
+
+    fn segment(&mut self, table: TableId) -> &mut Object {
+        self.segments.entry(table).or_insert_with(|| match self.is_staged {
+            true => Object::new(ObjectKey {
+                kind: Kind::Segment,
+                born: Epoch(self.newest.0 + ObjectKey::STAGED_EPOCHS),
+                nonce: self.store.nonce() | ObjectKey::STAGED,
+            }),
+            false => self.store.object(Kind::Segment, self.newest),
+        })
+    }
+
+    /// Returns once all are durable.
+    pub async fn put(self) {
+        stream::iter(self.segments.into_values()).for_each_concurrent(PUTS_MAX, |it| self.store.put(it)).await;
+    }
+
+    pub fn place(&mut self, Upload { mut batch, writes }: Upload) -> Batch {
         for Write { table, altered, operation, slices, event_times } in writes {
             let place = |(block, rows): (Block, u32)| Slice {
                 bytes: block.unpacked_size(),
-                extent: segment.push(block),
+                extent: self.segment(table).push(block),
                 rows,
                 bundled: None,
             };
@@ -103,18 +140,17 @@ impl Segments {
             self.next_start = now;
         }
         while self.deadline().is_some_and(|due| due <= now || self.waiting_bytes >= SEGMENT_BYTES_FULL) {
-            let (mut segment, mut batches) = (self.store.object(Kind::Segment, born), Vec::new());
-            while segment.size() < SEGMENT_BYTES_FULL as u64
+            let (mut shipment, mut batches) = (Shipment::new(self.store.clone(), born, false), Vec::new());
+            while shipment.size() < SEGMENT_BYTES_FULL as u64
                 && let Some((upload, waiter, _)) = self.waiting.pop_front()
             {
                 self.waiting_bytes -= upload.bytes();
                 if !waiter.reply.is_closed() {
-                    batches.push((upload.place(&mut segment), waiter));
+                    batches.push((shipment.place(upload), waiter));
                 }
             }
-            let store = self.store.clone();
             let write = async move {
-                if segment.size() == 0 {
+                if shipment.size() == 0 {
                     return batches;
                 }
                 // Later segments wait for this one, so it is given up once nobody else does.
@@ -125,7 +161,7 @@ impl Segments {
                 };
                 tokio::select! {
                     biased;
-                    () = store.put(segment) => batches,
+                    () = shipment.put() => batches,
                     () = abandoned => Vec::new(),
                 }
             };

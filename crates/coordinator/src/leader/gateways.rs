@@ -58,7 +58,10 @@ impl Leader {
                 self.snapshots.push((peer.clone(), ticket));
                 self.rest.disturb(now);
             }
-            Request::Staging => self.sealer.haste.suspend(now + STAGING_PAUSE),
+            Request::Staging => {
+                self.sealer.haste.suspend(now + STAGING_PAUSE);
+                self.tidying.last_staging = now;
+            }
             Request::ConsentToRest(true) => _ = self.rest.consenting.insert(peer.clone()),
             Request::ConsentToRest(false) => {
                 self.rest.consenting.remove(peer);

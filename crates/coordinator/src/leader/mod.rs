@@ -14,6 +14,7 @@ mod runners;
 mod sizing;
 mod status;
 mod teams;
+mod tidying;
 mod time;
 mod turns;
 mod twins;
@@ -32,6 +33,7 @@ use crate::Config;
 use crate::log::{Entry, Ledger, Merged, Page, PageRef, Record};
 use crate::seal::{Asker, Sealer};
 use cut_off::{CutOff, Response};
+pub use rest::Watch;
 pub use time::Reading;
 use time::Timekeeper;
 use workers::Crew;
@@ -73,6 +75,7 @@ pub struct Leader {
     withheld: VecDeque<gateways::Withheld>,
     pub lease: lease::Lease,
     rest: rest::Rest,
+    tidying: tidying::Tidying,
     /// The verdicts that wait for the end of a predecessor's lease.
     unspoken: Vec<(Asker, Verdict)>,
     /// The transactions that wait for the next epoch, to take their snapshots at it.
@@ -139,6 +142,7 @@ impl Leader {
             withheld: VecDeque::new(),
             lease: lease::Lease::new(now),
             rest: rest::Rest::new(now),
+            tidying: tidying::Tidying::new(now),
             unspoken: Vec::new(),
             snapshots: Vec::new(),
             is_altering: false,
@@ -240,7 +244,7 @@ impl Leader {
             for crew in self.crews.values_mut() {
                 crew.steering.roster.excuse(now, gap);
             }
-            self.gateway_heard = now;
+            (self.gateway_heard, self.tidying.last_staging) = (now, now);
         }
         for identity in self.crews.values_mut().flat_map(|crew| crew.steering.roster.due_for_knock(now)) {
             // An earlier attempt may have left a connection that leads nowhere.
@@ -271,7 +275,7 @@ impl Leader {
             self.order_seats();
             self.review_rest(now);
             self.send_status(now);
-            self.ask_to_wait();
+            self.ask_to_wait(now);
             self.timings = Timings::default();
         }
         due
@@ -341,6 +345,7 @@ impl Leader {
             self.timekeeper.unrecorded_leap = Duration::ZERO;
         }
         records.extend(self.steer_crews(now, seal.as_ref()));
+        records.extend(self.abandon(now));
         // First, so that a team that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
         let is_awaited = !self.sealer.verdicts.is_empty() || self.door.wants_entry();
@@ -381,6 +386,9 @@ impl Leader {
                     tracing::debug!(inputs = seal.work.inputs.len(), "sealed");
                     let rows = seal.work.inputs.iter().map(|input| u64::from(input.slice.rows)).sum();
                     self.sealer.haste.sealed(now, rows);
+                    if !seal.work.inputs.is_empty() {
+                        self.tidying.last_input = now;
+                    }
                     self.sealer.is_all_computed = false;
                     for crew in self.crews.values_mut().filter(|crew| self.ledger.is_open(&crew.id)) {
                         let work = self.ledger.replica(&crew.id).admitted_work(seal.work.epoch);
@@ -407,6 +415,7 @@ impl Leader {
                 | Record::Interrupted
                 | Record::SlowStore(_)
                 | Record::Skipped(_)
+                | Record::Abandoned(_)
                 | Record::Drain(_) => {}
             }
         }

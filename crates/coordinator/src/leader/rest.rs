@@ -16,8 +16,17 @@ use crate::log::{Entry, Record, ReplicaRecord};
 
 /// How often a resting leader looks for a successor's entry.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// How often it also makes sure that the store is still its own, which takes several more requests.
+const THOROUGH_WATCH_INTERVAL: Duration = Duration::from_secs(10);
 /// One epoch is sealed in so many times [`Config::rest_after`](crate::Config::rest_after), for the upkeep that goes by epochs.
 const UPKEEP_FACTOR: u32 = 10;
+
+/// One look for a successor's entry.
+pub struct Watch {
+    began: Instant,
+    /// Whether it must also find this leader's last entry, which an older copy of the store lacks.
+    pub is_thorough: bool,
+}
 
 pub struct Rest {
     /// When there was last a reason to be awake.
@@ -25,6 +34,8 @@ pub struct Rest {
     pub is_resting: bool,
     /// When the last request began that showed the log to have no successor. Its reply may have taken any time.
     pub unrivalled: Instant,
+    /// When the last thorough watch began that found nothing amiss.
+    verified: Instant,
     /// The gateways that know of nothing that changes with the time.
     pub consenting: BTreeSet<Peer>,
     pub standbys: BTreeSet<Peer>,
@@ -36,6 +47,7 @@ impl Rest {
             disturbed: now,
             is_resting: false,
             unrivalled: now,
+            verified: now,
             consenting: BTreeSet::new(),
             standbys: BTreeSet::new(),
         }
@@ -51,7 +63,7 @@ impl Rest {
                 seal.work.quiet && seal.tables.is_none() && seal.builds.is_empty() && seal.resuming.is_empty()
             }
             Record::Replica(_, record) => matches!(record, ReplicaRecord::Checkpoint(_)),
-            record => matches!(record, Record::Paged(_) | Record::Merged(_)),
+            record => matches!(record, Record::Paged(_) | Record::Merged(_) | Record::Abandoned(_)),
         };
         if !entry.records.iter().all(is_upkeep) {
             self.disturb(now);
@@ -96,14 +108,18 @@ impl Leader {
             && status.workers.iter().all(|worker| matches!(worker.state, WorkerState::Active | WorkerState::Down))
     }
 
-    pub fn wants_watch(&self, now: Instant) -> bool {
-        self.is_resting() && self.proposed <= self.committed && now >= self.committed + WATCH_INTERVAL
+    pub fn wanted_watch(&self, now: Instant) -> Option<Watch> {
+        let is_due = self.is_resting() && self.proposed <= self.committed && now >= self.committed + WATCH_INTERVAL;
+        is_due.then_some(Watch { began: now, is_thorough: now >= self.rest.verified + THOROUGH_WATCH_INTERVAL })
     }
 
-    /// The store had no entry after this leader's at `as_of`.
+    /// The store had no entry after this leader's when the watch began.
     ///
     /// An entry is deleted long after it was written. So that proves something only if the last look was a moment ago.
-    pub fn watched(&mut self, now: Instant, as_of: Instant) {
+    pub fn watched(&mut self, now: Instant, Watch { began: as_of, is_thorough }: Watch) {
+        if is_thorough {
+            self.rest.verified = as_of;
+        }
         if self.proposed <= self.committed && self.is_sure(now) {
             self.committed = self.committed.max(as_of);
             self.rest.unrivalled = self.rest.unrivalled.max(as_of);

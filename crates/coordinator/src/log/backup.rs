@@ -271,7 +271,7 @@ async fn visit_live_objects(
             let mut ledger = match from.imported {
                 Some(imported) => imported.ledger.clone(),
                 None if from.may_be_shortened => log.load_what_is_left().await?.0,
-                None => log.load().await?,
+                None => log.load_recent(config.collect_interval).await?,
             };
             // A twin B has nothing that twin A lacks, and would double the size of the copy.
             ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);

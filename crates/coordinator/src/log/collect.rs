@@ -46,6 +46,9 @@ pub struct Collector {
     leases: Leases,
     /// The garbage that a lease kept from the last deletion, each with where the first ledger ended that did not need it.
     spared: BTreeMap<ObjectKey, u64>,
+    /// Whether the last round came to its end.
+    has_finished: bool,
+    has_seen_young: bool,
 }
 
 struct Settled {
@@ -92,13 +95,37 @@ fn retention_digests(ledger: &Ledger, windows: impl Iterator<Item = u64>) -> BTr
 
 impl Collector {
     pub fn new(log: Log, orphan_epochs: u64) -> Collector {
-        let (settled, cursor, garbage, judged_at, leases, spared) = Default::default();
+        let (settled, cursor, garbage, judged_at, leases, spared, has_finished, has_seen_young) = Default::default();
         let candidates_max = CANDIDATES_MAX;
-        Collector { log, orphan_epochs, candidates_max, settled, cursor, garbage, judged_at, leases, spared }
+        Collector {
+            log,
+            orphan_epochs,
+            candidates_max,
+            settled,
+            cursor,
+            garbage,
+            judged_at,
+            leases,
+            spared,
+            has_finished,
+            has_seen_young,
+        }
+    }
+
+    /// Whether the last round passed over a segment that a [`Record::Abandoned`](super::Record::Abandoned) would let it judge.
+    pub fn has_seen_young(&self) -> bool {
+        self.has_seen_young
+    }
+
+    /// Whether another round with this ledger would do nothing.
+    pub fn is_done_with(&self, ledger: &Ledger) -> bool {
+        let has_judged = self.judged_at.is_some_and(|(position, _)| position.next_entry == ledger.next_entry);
+        has_judged && self.has_finished && self.garbage.is_empty() && self.cursor.is_none()
     }
 
     /// Deletes what the last round found, and looks for more. It writes nothing, so it also works in a full store.
     pub async fn collect(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
+        (self.has_finished, self.has_seen_young) = (false, false);
         self.delete_garbage(ledger).await?;
         self.judged_at = Some((ledger.position(), ledger.generation));
         let live = self.survey(ledger).await?;
@@ -107,6 +134,7 @@ impl Collector {
         for kind in Kind::ALL {
             self.find_garbage(kind, ledger, &live).await?;
         }
+        self.has_finished = true;
         Ok(())
     }
 
@@ -116,7 +144,7 @@ impl Collector {
         let can_still_be_named = |key: ObjectKey| match kind {
             // An import writes its indexes as of the next epoch.
             Kind::State => key.born > newest || live.is_pending(key.nonce),
-            _ => key.born >= orphaned_before,
+            _ => key.born >= orphaned_before && key.begun() >= ledger.abandoned_before,
         };
         let (mut halves, mut counts) = ([BTreeSet::new(), BTreeSet::new()], BTreeMap::<u64, u64>::new());
         let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);
@@ -125,7 +153,10 @@ impl Collector {
         let sort = |key: ObjectKey| {
             let window = window_of(key.born);
             *counts.entry(window).or_default() += 1;
-            if can_still_be_named(key) || live.objects.contains(&key) {
+            if live.objects.contains(&key) {
+                unsettled.insert(window);
+            } else if can_still_be_named(key) {
+                self.has_seen_young |= kind == Kind::Segment && key.begun() < newest;
                 unsettled.insert(window);
             } else if kind != Kind::Segment || !self.settled.contains_key(&window) {
                 let half = usize::from(Some(key) < cursor);

@@ -57,6 +57,7 @@ impl Entry {
                 | Record::Interrupted
                 | Record::SlowStore(_)
                 | Record::Skipped(_)
+                | Record::Abandoned(_)
                 | Record::Drain(_)
                 | Record::Disowned(_) => {}
             }
@@ -85,6 +86,8 @@ pub enum Record {
     Drain(u64),
     /// Replies are about to name these epochs beside other rows than theirs.
     Disowned(freshet_protocol::disowned::Disowned),
+    /// The log will name no more segments, catalogs or pages that were [begun](ObjectKey::begun) before this epoch.
+    Abandoned(Epoch),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

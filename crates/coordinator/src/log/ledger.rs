@@ -33,6 +33,8 @@ pub struct Ledger {
     /// checkpoint of the workers with these incarnations.
     pub trusted_since: Epoch,
     pub distrusted_workers: BTreeSet<u64>,
+    /// As in the last [`Record::Abandoned`].
+    pub abandoned_before: Epoch,
     /// The incarnations of the latest workers that were asked to drain. The order to one can be lost with its connection.
     pub drained_workers: VecDeque<u64>,
     pub term: Term,
@@ -235,6 +237,7 @@ impl Ledger {
                     self.drained_workers.truncate(DRAINED_WORKERS_MAX);
                 }
                 Record::Disowned(more) => self.disowned.add(more),
+                Record::Abandoned(before) => self.abandoned_before = self.abandoned_before.max(*before),
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
                     let workers = self.replicas().flat_map(|replica| &replica.members.workers);

@@ -28,11 +28,13 @@ mod skipping;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use freshet_protocol::Kind;
 use freshet_store::{Store, StoreError};
 use futures::future::join;
 use futures::{StreamExt, join, stream, try_join};
+use tokio::time::sleep;
 
 pub use backup::{
     BackupError, Copied, Imported, PATIENCE, back_up, extend_backup, restore, restore_found, unless_failing,
@@ -172,6 +174,11 @@ impl Log {
         self.read_latency.time(self.store.get::<Entry>(&path(ENTRIES, position.next_entry))).await == Ok(None)
     }
 
+    /// As [`Log::is_vacant`], but only in the store in which the log came as far as `position`.
+    pub async fn is_own_and_vacant(&self, position: Position) -> bool {
+        matches!(join!(self.is_vacant(position), self.check(position)), (true, Ok(())))
+    }
+
     /// Whether the log ended at `position` when this was called. It only reads.
     pub async fn ends_at(&self, position: Position) -> bool {
         if !self.is_vacant(position).await {
@@ -199,6 +206,33 @@ impl Log {
     pub async fn load(&self) -> Result<Ledger, StoreError> {
         let (ledger, lost) = self.load_what_is_left().await?;
         lost.map_or(Ok(ledger), |entry| Err(self.missing_entry(entry)))
+    }
+
+    /// As [`Log::load`], for a reader that may be slower than the log grows. Once a snapshot has all entries that were there
+    /// at the call, it makes do with that. It looks for one at this interval.
+    async fn load_recent(&self, interval: Duration) -> Result<Ledger, StoreError> {
+        let newest_snapshot = async || self.numbers(SNAPSHOTS).await.last().copied().unwrap_or(0);
+        let overtaken = async {
+            sleep(interval).await;
+            // Even a listing of the entries may never end.
+            let (mut end, mut stride) = (newest_snapshot().await + 1, self.block_entries);
+            while !self.is_vacant(Position { next_entry: end, last_nonce: None }).await || self.is_retired(end).await {
+                (end, stride) = (end + stride, 2 * stride);
+            }
+            while newest_snapshot().await < end {
+                sleep(interval).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            loaded = self.load() => return loaded,
+            () = overtaken => {}
+        }
+        loop {
+            if let Some(ledger) = self.store.get(&path(SNAPSHOTS, newest_snapshot().await)).await? {
+                return Ok(ledger);
+            }
+        }
     }
 
     /// As [`Log::load`], but it accepts a log that has lost its end. It then also gives the number of a lost entry.
@@ -288,15 +322,24 @@ impl Log {
         Ok(ledger.next_entry > first)
     }
 
-    /// Stores a snapshot, and deletes what the one before it already covered.
-    pub async fn compact(&self, ledger: &Ledger) {
+    #[cfg(test)]
+    async fn compact(&self, ledger: &Ledger) {
+        self.compact_after(ledger, self.block_entries).await;
+    }
+
+    /// Stores a snapshot if there are so many entries after the last, and deletes what that one already covered.
+    /// So two calls that ask for none leave only the log's last block.
+    pub async fn compact_after(&self, ledger: &Ledger, entries_min: u64) {
         let snapshots = self.numbers(SNAPSHOTS).await;
         let covered = snapshots.last().copied().unwrap_or(0);
-        if ledger.next_entry < covered + self.block_entries || self.check(ledger.position()).await.is_err() {
+        if ledger.next_entry < covered + entries_min || self.check(ledger.position()).await.is_err() {
             return;
         }
-        self.store.set(&path(SNAPSHOTS, ledger.next_entry), ledger).await;
-        let kept_block = covered / self.block_entries;
+        if ledger.next_entry > covered {
+            self.store.set(&path(SNAPSHOTS, ledger.next_entry), ledger).await;
+        }
+        // The last entry always stays, since it shows that the log has not lost its end.
+        let kept_block = covered.min(ledger.next_entry - 1) / self.block_entries;
         let mut old = self.numbers(ENTRIES).await;
         old.retain(|number| number / self.block_entries < kept_block);
         for block in old.first().map_or(kept_block, |number| number / self.block_entries)..kept_block {

@@ -264,7 +264,9 @@ impl Sealer {
     pub fn is_too_old(&self, object: ObjectKey, ledger: &Ledger) -> bool {
         let (born, sealed) = (object.born.0, ledger.sealed().epoch.0);
         let written = if born > sealed { born.saturating_sub(ObjectKey::STAGED_EPOCHS) } else { born };
-        object.born < ledger.orphaned_before(self.orphan_epochs) || written < ledger.trusted_since.0
+        object.born < ledger.orphaned_before(self.orphan_epochs)
+            || object.begun() < ledger.abandoned_before
+            || written < ledger.trusted_since.0
     }
 
     /// The next epoch, if it is time for one. `admission` is that of the team that holds producers back the most.

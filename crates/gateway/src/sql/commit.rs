@@ -133,7 +133,8 @@ impl Session {
         let (parts, mut upload) =
             running.compute(move || Ok(encode(&mut parts, horizon)).map(|it| (parts, it))).await?;
         upload.batch.writer = Some(self.writer);
-        if upload.bytes() > WRITE_BYTES_MAX {
+        let staging = (upload.bytes() > WRITE_BYTES_MAX).then(|| uplink.staging());
+        if staging.is_some() {
             upload.batch.writes = patiently("the store", uplink.stage(std::mem::take(&mut upload.writes))).await?;
         }
         let mut commit = Commit {

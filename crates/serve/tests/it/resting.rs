@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use freshet_client::Subscription;
 use freshet_net::Clock;
+use freshet_protocol::{Kind, ObjectKey};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
 
@@ -23,6 +24,24 @@ async fn until_resting(cluster: &Cluster) -> Value {
             return status;
         }
     }
+}
+
+/// It rests long before it has sealed the epochs that fill a page, or make a segment too old.
+async fn start_collecting(ddl: &str) -> Cluster {
+    Cluster::start_adjusted(ddl, Clock::System, |config| {
+        (config.rest_after, config.orphan_epochs) = (Duration::from_secs(1), 30);
+        config.collect_interval = Duration::from_millis(200);
+    })
+    .await
+}
+
+async fn until_deleted(cluster: &Cluster, is_done: impl Fn(&[ObjectKey]) -> bool) {
+    let deleted = async {
+        while !is_done(&cluster.store().list_objects(Kind::Segment).await) {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), deleted).await.expect("the segments leave the store");
 }
 
 async fn until_two_more_epochs(cluster: &Cluster) {
@@ -105,4 +124,71 @@ async fn now_goes_back_on_new_gateway() {
     let new = cluster.add_gateway(|_| {}).await;
     let reply = cluster.client(new).sql(&format!("SELECT now() >= timestamptz '{before}'")).await.unwrap();
     assert_eq!(json!(reply.rows), json!([[true]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resting_cluster_keeps_expired_batches() {
+    let tables = "CREATE TABLE brief (n INT) WITH (retention = '2 seconds'); CREATE TABLE keyed (n INT PRIMARY KEY);
+                  CREATE TABLE emptied (n INT); CREATE TABLE dropped (n INT)";
+    let cluster = start_collecting(tables).await;
+    let (table, altered, event_times) = Default::default();
+    let (operation, slices) =
+        (freshet_protocol::work::Operation::Insert, vec![(freshet_store::Block::pack(b"rows"), 1)]);
+    cluster
+        .uplink()
+        .stage(vec![freshet_protocol::gateway::Write { table, altered, operation, slices, event_times }])
+        .await;
+    for table in ["brief", "keyed", "emptied", "dropped"] {
+        cluster.sql(&format!("INSERT INTO {table} VALUES (1)")).await;
+    }
+    cluster.sql("TRUNCATE emptied; DROP TABLE dropped").await;
+    until_deleted(&cluster, <[_]>::is_empty).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_batch_stays_beside_other_table() {
+    let cluster = start_collecting("CREATE TABLE people (name TEXT PRIMARY KEY); CREATE TABLE readings (v TEXT)").await;
+    let large = "INSERT INTO readings SELECT md5(i::text) FROM generate_series(1, 5000) i";
+    let epoch = cluster.sql(&format!("INSERT INTO people VALUES ('ann'); {large}")).await;
+    let written = cluster.store().list_objects(Kind::Segment).await;
+    until_deleted(&cluster, |left| written.iter().any(|key| !left.contains(key))).await;
+    assert_eq!(cluster.select("SELECT count(*) FROM readings", epoch).await, json!([[5000]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn small_batches_take_all_inodes() {
+    const BLOCK_ENTRIES: u64 = 32;
+    let cluster = Cluster::start_adjusted("CREATE TABLE t (n INT)", Clock::System, |config| {
+        (config.rest_after, config.orphan_epochs) = (Duration::from_secs(1), 30);
+        (config.collect_interval, config.log_block_entries) = (Duration::from_millis(200), BLOCK_ENTRIES);
+    })
+    .await;
+    for _ in 0..3 * BLOCK_ENTRIES {
+        cluster.sql("INSERT INTO t VALUES (1)").await;
+    }
+    cluster.sql("DROP TABLE t").await;
+    until_deleted(&cluster, <[_]>::is_empty).await;
+    let shortened = async {
+        while cluster.store().list("log").await.len() as u64 > BLOCK_ENTRIES {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), shortened).await.expect("the log's files are given back too");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resting_cluster_misses_older_copy() {
+    let cluster = start("CREATE TABLE t (n INT)").await;
+    // A checkpoint's entry would show it too.
+    while let status = until_resting(&cluster).await
+        && status["checkpoint_epoch"] != status["sealed_epoch"]
+    {}
+    let last = cluster.store().list("log").await.pop().unwrap();
+    cluster.store().delete(vec![format!("log/{last}")]).await;
+    let noticed = async {
+        while cluster.get(0, "/v1/status").await.1["state"] == "healthy" {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), noticed).await.expect("the leader misses its last entry");
 }

@@ -1,13 +1,15 @@
 //! Writes that are stored ahead of their batch.
 
+use std::collections::BTreeSet;
+
 use freshet_protocol::gateway::Write;
 use freshet_store::Store;
 use freshet_uplink::{Staging, UnstoredWrite};
 
 use crate::Context;
 
-/// Writes in a segment of their own. The collector spares such a segment for hours, so it is deleted when this is
-/// dropped, unless a batch has taken the writes.
+/// Writes in segments of their own. The collector spares those while anything is being staged, so they are deleted when
+/// this is dropped, unless a batch has taken the writes.
 pub(super) struct Staged {
     store: Store,
     writes: Vec<Write>,
@@ -32,11 +34,13 @@ impl Staged {
 
 impl Drop for Staged {
     fn drop(&mut self) {
-        if let Some(slice) = self.writes.iter().flat_map(|write| &write.slices).next()
+        let slices = self.writes.iter().flat_map(|write| &write.slices);
+        let segments = BTreeSet::from_iter(slices.map(|slice| slice.extent.object));
+        if !segments.is_empty()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let (store, path) = (self.store.clone(), slice.extent.object.to_string());
-            runtime.spawn(async move { store.delete(vec![path]).await });
+            let (store, paths) = (self.store.clone(), segments.iter().map(ToString::to_string).collect());
+            runtime.spawn(async move { store.delete(paths).await });
         }
     }
 }

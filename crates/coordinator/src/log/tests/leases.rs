@@ -88,6 +88,22 @@ async fn slow_backup_never_catches_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_backup_never_reads_the_log() {
+    let cluster = Churning::new();
+    let test = async {
+        // By the time that it has listed the entries, the first of them is gone.
+        let link = ThrottleConfig { wait_list_per_entry: Duration::from_secs(2), ..ThrottleConfig::default() };
+        let files = cluster.files.clone() as Arc<dyn object_store::ObjectStore>;
+        let (slow, at_start) = (Store::over(Arc::new(ThrottledStore::new(files, link)), 2), cluster.newest.get());
+        let backup = in_memory();
+        let copied = extend_backup(&config(), &slow, &backup).await.unwrap();
+        assert!(copied.epoch >= at_start);
+        assert_eq!(extend_backup(&config(), &backup, &in_memory()).await.unwrap().epoch, copied.epoch);
+    };
+    cluster.during(test).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_lease_of_a_backup_that_dies_ends() {
     let cluster = Churning::new();
     let test = async {
