@@ -31,8 +31,8 @@ UPLOAD_BYTES_PER_SECOND_MIN = 64 * 1024
 UNREAD_MESSAGES_MAX, UNREAD_BYTES_MAX = 32, 16 * 1024 * 1024
 # A subscription gets some message every second, or every `every_ms`. A longer silence is a lost gateway.
 SILENCE_SECONDS_MAX = 3
-# Its first message may have to wait for a snapshot.
-FIRST_MESSAGE_SECONDS_MAX = 10
+# Its first message may have to wait for a snapshot. Hanging up cancels that work, so each wait in vain is followed by the next.
+FIRST_MESSAGE_SECONDS = (10, 40, 160)
 # A token's function may need a moment to learn that the token has expired.
 RENEWALS_MAX = 3
 # All the subscribers of a gateway lose it together, and should not come back together.
@@ -121,8 +121,11 @@ class Client:
         query = {"views": ",".join(views), "every_ms": every_ms}
         for name, text in (queries or {}).items():
             query |= {f"query.{name}": _as_query(text).text, f"params.{name}": _as_query(text).params}
-        query.update((f"filter.{column}", value) for column, value in (filters or {}).items())
-        first_wait, silence = FIRST_MESSAGE_SECONDS_MAX + every_ms / 1000, SILENCE_SECONDS_MAX + every_ms / 1000
+        for column, value in (filters or {}).items():
+            if value is None:
+                raise Error("invalid_value", f"The filter on {column} has no value.", "Use a live query with IS NULL.")
+            query[f"filter.{column}"] = json.loads(text) if (text := _parameter(value)).startswith('"') else text
+        misses, silence = 0, SILENCE_SECONDS_MAX + every_ms / 1000
         last_token, renewals, needs_snapshot = None, 0, after is None
         while True:
             token = self._token()
@@ -130,8 +133,10 @@ class Client:
                 needs_snapshot = True  # Another token may see other rows, which no delta would tell.
             last_token, pause = token, RETRY_PAUSE_SECONDS
             resume = {} if after is None else {"after": after, "snapshot": json.dumps(needs_snapshot)}
+            first_wait, began, has_heard = FIRST_MESSAGE_SECONDS[misses] + every_ms / 1000, time.monotonic(), False
             try:
                 for line in read(self._lines("subscribe", query | resume, token, first_wait, silence=silence)):
+                    misses, has_heard = 0, True
                     if not line.endswith(b"\n"):
                         break
                     message = _loads(line)
@@ -144,6 +149,8 @@ class Client:
                         yield message
             except Unavailable as error:
                 pause = error.pause_seconds
+                if not has_heard and time.monotonic() - began >= first_wait:
+                    misses = min(misses + 1, len(FIRST_MESSAGE_SECONDS) - 1)
             except Error as error:
                 if error.code != "unauthorized" or not self._can_renew or renewals == RENEWALS_MAX:
                     raise

@@ -13,6 +13,8 @@ const UNREAD_BATCH_STATUSES = [401, 403];
 const BUSY_MS_MAX = 50;
 /** A subscription gets some message every second, or every `everyMs`. */
 const SILENCE_MS_MAX = 10_000;
+/** The wait for a subscription's first message grows until it is this long. */
+const START_MS_MAX = 160_000;
 /** Long before the connection is given up, its rows no longer pass for live. */
 const QUIET_MS_MAX = 3000;
 /** A WebSocket can't be read slowly. With this many messages unread it is closed, and the next delta merges the rest. */
@@ -87,7 +89,12 @@ export class Query {
   constructor(
     readonly pieces: readonly string[],
     readonly values: readonly unknown[] = [],
-  ) {}
+  ) {
+    // JavaScript gives a tag no text at all for a piece that has an escape which it can't read.
+    if (pieces.some((piece) => typeof piece !== "string")) {
+      throw new FreshetError("invalid_query", "The SQL has an escape that JavaScript can't read.", "Double each backslash.");
+    }
+  }
 
   /** The SQL with `$1`, `$2` and so on, and their values as a JSON array. */
   encode(): { text: string; params: string } {
@@ -104,12 +111,16 @@ export class Query {
 /** Stands for an empty array while a query is put together. No SQL can contain it. */
 const EMPTY_LIST = "\0";
 
-/** SQL has no empty list, and NULL in its place would make `NOT IN` hide every row. */
+/**
+ * SQL has no empty list, and NULL in its place would make `NOT IN` hide every row. An empty `ARRAY[]` has no type, so it becomes
+ * a literal where a comparison or an assignment gives it one. Anywhere else that literal would be a text.
+ */
 function withoutEmptyLists(text: string): string {
   return text
     .replace(/\0\s*,|,\s*\0/g, "")
     .replace(/\b(NOT\s+)?IN\s*\(\s*\0\s*\)/gi, (_, not) => (not ? " <> ALL('{}')" : " = ANY('{}')"))
-    .replace(/\bARRAY\s*\[\s*\0\s*\]/gi, "'{}'")
+    .replace(/(\b(?:ANY|ALL|SOME)\s*\(|&&|@>|<@|<>|=)\s*ARRAY\s*\[\s*\0\s*\]/gi, "$1 '{}'")
+    .replace(/\bARRAY\s*\[\s*\0\s*\](?=\s*(?:&&|@>|<@|<>|=))/gi, "'{}'")
     .replaceAll(EMPTY_LIST, "");
 }
 
@@ -164,7 +175,10 @@ export class Client {
   async *#follow(views: string[], interest: Interest & { after?: number }): AsyncGenerator<Message | null> {
     let { after, everyMs = 0, filters = {}, queries = {}, signal } = interest;
     const query = new URLSearchParams({ views: views.join(), every_ms: `${everyMs}` });
-    for (const [column, value] of Object.entries(filters)) query.set(`filter.${column}`, `${value}`);
+    for (const [column, value] of Object.entries(filters)) {
+      if (value == null) throw new FreshetError("invalid_value", `The filter on ${column} has no value.`, "Use a live query with IS NULL.");
+      query.set(`filter.${column}`, `${value}`);
+    }
     for (const [name, live] of Object.entries(queries)) {
       const { text, params } = encode(live);
       query.set(`query.${name}`, text);
@@ -178,10 +192,11 @@ export class Client {
       needsSnapshot ||= token !== (lastToken ?? token);
       lastToken = token;
       const resume = after === undefined ? "" : `&after=${after}&snapshot=${needsSnapshot}`;
-      let pauseMs = RETRY_PAUSE_MS;
+      let [pauseMs, silentSince] = [RETRY_PAUSE_MS, performance.now()];
       try {
         const attempt = { silenceMs: silenceMs + everyMs, signal, token };
         for await (const line of this.#gateways.messages(`subscribe?${query}${resume}`, attempt)) {
+          silentSince = Infinity;
           const message = parse<Message | End>(line);
           if (message.type === "end") {
             const why = message.error?.message ?? message.reason;
@@ -199,6 +214,8 @@ export class Client {
         else if (error.code !== "unauthorized" || !this.#gateways.canRenew || renewals++ === RENEWALS_MAX) throw error;
         // A WebSocket shows nothing of a message until it is whole, so the silence may have been a large one.
         if (error.code === "silent_socket") silenceMs *= 2;
+        // A gateway says nothing until the live queries have started, and hanging up cancels that work.
+        else if (performance.now() - silentSince > 0.9 * silenceMs && silenceMs < START_MS_MAX) silenceMs *= 4;
       }
       if (signal?.aborted) return;
       yield null;

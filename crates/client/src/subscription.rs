@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::{Method, Response};
 use serde_json::value::RawValue;
 
-use crate::patience::{FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, reconnect_pause};
+use crate::patience::{FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, START_WAIT_MAX, reconnect_pause};
 use crate::{Client, Epoch, Error, Heading, Message};
 
 /// A subscription to some views and live queries. It connects when [`Subscription::next`] is first called.
@@ -19,6 +19,8 @@ pub struct Subscription {
     after: Option<Epoch>,
     connection: Option<Connection>,
     connections: u32,
+    /// How long the next attempt to connect may take.
+    start_wait: Duration,
 }
 
 #[derive(Debug)]
@@ -43,6 +45,7 @@ impl Subscription {
             after: None,
             connection: None,
             connections: 0,
+            start_wait: FIRST_MESSAGE_WAIT_MAX,
         }
     }
 
@@ -118,17 +121,21 @@ impl Subscription {
         parameters.extend(self.every.map(|period| ("every_ms", period.as_millis().to_string())));
         parameters.extend(self.parameters.iter().map(|(name, value)| (name.as_str(), value.clone())));
         let request = self.client.send(Method::GET, &["subscribe"], &parameters, |request| request);
-        match tokio::time::timeout(FIRST_MESSAGE_WAIT_MAX, request).await {
+        match tokio::time::timeout(self.start_wait, request).await {
             Ok(Ok(reply)) => {
                 let patience = FIRST_MESSAGE_WAIT_MAX + self.every.unwrap_or_default();
                 self.connection = Some(Connection { reply, received: Vec::new(), searched: 0, patience });
                 self.connections += 1;
+                self.start_wait = FIRST_MESSAGE_WAIT_MAX;
             }
             Ok(Err(Error::Unavailable { .. } | Error::Overloaded { .. })) => {
                 tokio::time::sleep(reconnect_pause()).await
             }
             Ok(Err(error)) => return Err(error),
-            Err(_) => self.client.turn_to_next_gateway(),
+            Err(_) => {
+                self.start_wait = START_WAIT_MAX.min(4 * self.start_wait);
+                self.client.turn_to_next_gateway();
+            }
         }
         Ok(())
     }
