@@ -6,6 +6,7 @@ import subprocess
 import psycopg
 import rig
 from connectors_rig import Http, have_sent, sinks
+from operators import snapshot_disk
 from rig import CONTROL, Cluster, bug, main, until
 
 TABLE = "CREATE TABLE t (id INT PRIMARY KEY, n INT, note TEXT)"
@@ -99,8 +100,27 @@ def other_pools_alerts_are_not_sent():
         c.start("a1")
         assert c.settles(60)
         c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE"), c.run("INSERT INTO t VALUES (99, 1)")
-        have_sent(c)
+        # A sink that names the epochs is told to go on, so that only missing alerts count, and no stall does.
+        until(lambda: have_sent(c, 1) or "events may be missing" in str(sinks(c)), 60)
+        c.run("ALTER SINK s RESUME")
+        assert have_sent(c), sinks(c)
         return not {1, 2, 3} <= set(ids_sent(hook)), evidence(c, hook)
+
+
+@bug
+def webhook_keeps_events_of_lost_epochs():
+    """After a disk's snapshot is put back, a webhook keeps a row of the lost epochs, and its sink says nothing."""
+    with Http() as hook, Cluster(workers=1) as c:
+        send_alerts(c, hook, "AS SELECT id, n FROM t")
+        go_back = snapshot_disk(c)
+        c.run("INSERT INTO t VALUES (1, 1)")
+        assert have_sent(c)
+        go_back()
+        c.run("INSERT INTO t VALUES (2, 1)")
+        have_sent(c, 10)
+        held = {(it["data"]["after"] or it["data"]["before"])["id"]: it["data"]["after"] for it in dict(hook.posts).values()}
+        differs = sorted([id] for id, row in held.items() if row) != sorted(c.run("SELECT id FROM alerts"))
+        return differs and not sinks(c)["s"]["problem"], evidence(c, hook)
 
 
 @bug

@@ -28,12 +28,15 @@ SOUND = "SELECT id, n FROM public.signs WHERE n = 1"
 SPIN = "INSERT INTO signs SELECT generate_series(-400, -100), 300000"
 MEND = "DELETE FROM signs WHERE id < 0"
 OF_EVENTS = ("hook", "changes", "files", "adds")
+# No alert depends on the row that fails, so an error alone excuses none.
+EXCUSES = "(?:stopped|being built|in error or stopped)"
 
 
 class Alerts:
-    """Lets one alert after another come and go, shows them on screens, and accepts the epochs that sinks name."""
+    """Lets one alert after another come and go, shows them on screens, and accepts the epochs that sinks name. Every fifth stays until the next."""
 
-    def __init__(self, cluster, first_id):
+    def __init__(self, cluster, first_id, postgres):
+        self.postgres, self.tables = postgres, {}
         self.cluster, self.ids, self.lives, self.is_open = cluster, itertools.count(first_id), {}, True
         self.named = {sink: set() for sink in OF_EVENTS}
         self.screens = {view: Screen(cluster, f"prod.{view}", via) for view, via in [("alerts", "g1"), ("sound", "g2")]}
@@ -41,35 +44,59 @@ class Alerts:
     @contextlib.contextmanager
     def flowing(self):
         with self.screens["alerts"], self.screens["sound"]:
-            writer = spawn(self.write)
+            threads = [spawn(self.write), spawn(self.read_tables)]
             try:
                 yield
             finally:
                 self.is_open = False
-                writer.join()
+                for thread in threads:
+                    thread.join()
 
     def write(self):
         while self.is_open:
             id = next(self.ids)
-            replies = [self.cluster.sql(text, timeout=20) for text in (f"INSERT INTO signs VALUES ({id}, 1)", f"DELETE FROM signs WHERE id = {id}")]
+            gone = id if id % 5 else id - 5
+            replies = [self.cluster.sql(text, timeout=20) for text in (f"INSERT INTO signs VALUES ({id}, 1)", f"DELETE FROM signs WHERE id = {gone}")]
             if replies[0][0] == 200:
                 self.lives[id] = replies[0][1]["epoch"]
             sleep(0.05)
+
+    def read_tables(self):
+        rows = ", ".join(f"(SELECT coalesce(json_agg(ARRAY[id, n]), '[]') FROM {view})" for view in self.screens)
+        while self.is_open:
+            epoch, *tables = json.loads(self.postgres.sql(f"SELECT json_build_array((SELECT max(epoch) FROM freshet_sinks), {rows})"))
+            self.tables[epoch] = [Counter(map(tuple, rows)) for rows in tables]
+            sleep(0.3)
 
     def accept(self):
         """Whether all sinks have caught up. Each is told to go on once its gaps are on record."""
         have_caught_up = have_sent(self.cluster, within=3)
         for sink, named in self.named.items():
-            if found := named_epochs(self.cluster, sink):
-                named.update(found)
-                if "events may be missing" in str(show_sinks(self.cluster).get(sink)):
-                    named.update(named_epochs(self.cluster, sink))
-                    self.cluster.sql(f"ALTER SINK {sink} RESUME")
+            waits = "events may be missing" in str(show_sinks(self.cluster).get(sink))
+            named.update(named_epochs(self.cluster, sink, EXCUSES))
+            if waits:
+                self.cluster.sql(f"ALTER SINK {sink} RESUME")
         return have_caught_up
 
-    def judge_changes(self, run, sink, changes):
+    def judge_epochs(self, run, sink, changes):
         misses = self.screens["alerts"].misses(changes, self.cluster.acknowledged)
         run.check("P112 P173", not misses, lambda: f"{sink} differs from the screen at {len(misses)} epochs: {misses[0]}")
+
+    def judge_tables(self, run, changes):
+        """A screen may have skipped a table's epoch. Both views have the same rows, to which these judged changes add up."""
+        compared = 0
+        for epoch, tables in self.tables.items():
+            sent = Counter()
+            for at, row, count in changes:
+                sent[row] += count * (at <= epoch)
+            for screen, held in zip(self.screens.values(), tables, strict=True):
+                is_right = held == sent == screen.shown.get(epoch, sent)
+                run.check("P114", is_right, f"at epoch {epoch}, PostgreSQL has {held} of {screen.view}, and not {+sent}")
+                compared += epoch in screen.shown
+        run.note(f"PostgreSQL was read at {len(self.tables)} epochs, and {compared} of its tables were on a screen then")
+
+    def judge_changes(self, run, sink, changes):
+        self.judge_epochs(run, sink, changes)
         self.judge_inserts(run, sink, "alerts", [row[0] for _, row, count in changes if count > 0])
 
     def judge_inserts(self, run, sink, view, ids):
@@ -79,6 +106,15 @@ class Alerts:
         run.check("P125 P173", due <= set(ids), lambda: f"{sink} lacks {[(id, self.lives.get(id)) for id in due - set(ids)]} of {view}, and names {named}")
         run.check("P113", len(ids) == len(set(ids)), f"{sink} has an alert twice")
         run.note(f"{sink} has {len(ids)} alerts of {view}, of which screens showed {len(shown)}, and names {len(named)} gaps")
+
+
+def of_upserts(records):
+    """The changes that Kafka's records make, each of which has its epoch in its id."""
+    held, changes = {}, []
+    for id, key, value in sorted(set(records), key=lambda record: record[0]):
+        before, held[key] = held.get(key), value and tuple(json.loads(value).values())
+        changes += [(int(id.split("-")[2], 16), row, count) for row, count in [(before, -1), (held[key], 1)] if row]
+    return changes
 
 
 def trouble(run, rng, alerts):
@@ -154,7 +190,7 @@ def shown_alerts(run, rng):
             CREATE SINK adds FROM prod.alerts, prod.sound WITH ({postgres_options(postgres, 'adds')}, emit = 'inserts')""")
 
         def play(cluster, ids, meanwhile):
-            alerts = Alerts(cluster, ids.start)
+            alerts = Alerts(cluster, ids.start, postgres)
             assert have_sent(cluster), show_sinks(cluster)
             with alerts.flowing():
                 meanwhile(alerts)
@@ -166,7 +202,10 @@ def shown_alerts(run, rng):
             alerts.judge_changes(run, "hook", of_envelopes((it["epoch"], it) for _, it in hooks))
             records = first_of_each(run, "Kafka", of_run((id, json.loads(it)) for id, _, it in broker.records("changes")), may_repeat=True)
             alerts.judge_changes(run, "changes", of_envelopes((it["source"]["epoch"], it) for _, it in records))
-            alerts.judge_changes(run, "files", [(it["_epoch"], (it["id"], it["n"]), it["_diff"]) for it in parquet_rows(files) if it["id"] in ids])
+            filed = [(it["_epoch"], (it["id"], it["n"]), it["_diff"]) for it in parquet_rows(files) if it["id"] in ids]
+            alerts.judge_changes(run, "files", filed)
+            alerts.judge_tables(run, filed)
+            alerts.judge_epochs(run, "upserts", of_upserts(it for it in broker.records("upserts") if it[0] and json.loads(it[1])["id"] in ids))
             for view in ("alerts", "sound"):
                 added, held = (list(map(int, postgres.sql(f"SELECT id FROM {schema}.{view}").split())) for schema in ("adds", "public"))
                 alerts.judge_inserts(run, "adds", view, [id for id in added if id in ids])

@@ -63,7 +63,7 @@ class Screen:
         return wrong
 
 
-def named_epochs(cluster, sink):
+def named_epochs(cluster, sink, cause="[a-z ]+"):
     """The epochs for which the sink says that it has only a net change, as (view, first, last)."""
-    found = re.findall(r'"([^"]+)" was [a-z ]+ at the epochs (\d+) to (\d+)', show_sinks(cluster).get(sink, {}).get("problem") or "")
+    found = re.findall(rf'"([^"]+)" was {cause} at the epochs (\d+) to (\d+)', show_sinks(cluster).get(sink, {}).get("problem") or "")
     return [(view, int(first), int(last)) for view, first, last in found]
