@@ -69,6 +69,7 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
     ledger.pages.iter_mut().for_each(|page| page.census = censuses[&page.extent]);
     for rules in ledger.team_rules.iter_mut().filter(|rules| newest.sinks.are_kept_by_first_team(&rules.name)) {
         rules.owed_to_sinks = OwedToSinks::SavedEpochs;
+        rules.outlasting = newest.outlasting_views(&rules.name);
     }
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_protocol::backlog::{BacklogId, ForkedBacklog};
-use freshet_protocol::{CatalogVersion, Name, TeamId, ViewId};
+use freshet_protocol::{CatalogVersion, Name, TeamId, ViewId, ViewSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Nettings, PostgresDatabase, SchemaRegistry, Type};
+use crate::{Column, Nettings, PostgresDatabase, Relation, SchemaRegistry, Type};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sinks {
@@ -19,6 +19,16 @@ pub struct Sinks {
 }
 
 impl crate::Catalog {
+    /// As [`freshet_protocol::gateway::TeamRules::outlasting`].
+    pub fn outlasting_views(&self, team: &TeamId) -> ViewSet {
+        let is_kept_here = |sink: &&Sink| sink.run.is_ok() && TeamId::first(&sink.pool) == *team;
+        let of_events = self.sinks.by_name.values().filter(is_kept_here).filter(|sink| !sink.settings.is_keyed());
+        let is_elsewhere = |it: &&SinkView| self.replicas(it.view).iter().any(|other| other.team.pool() != team.pool());
+        let shown = of_events.flat_map(|sink| &sink.views).filter(is_elsewhere).map(|it| Relation::View(it.view));
+        let behind = self.relations_behind(shown).into_iter();
+        behind.filter_map(|relation| if let Relation::View(view) = relation { Some(view) } else { None }).collect()
+    }
+
     /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
     pub fn adopt_sinks(&mut self, cluster: u64) -> bool {
         if std::mem::replace(&mut self.sinks.cluster, cluster) == cluster {

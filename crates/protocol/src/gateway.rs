@@ -269,6 +269,8 @@ pub struct TeamRules {
     /// Whether it is a fork that may compute several epochs as one.
     pub may_skip: bool,
     pub owed_to_sinks: crate::backlog::OwedToSinks,
+    /// The views that `max_lag` does not stop, because another pool shows epochs of theirs that a sink needs from this one.
+    pub outlasting: ViewSet,
 }
 
 /// What `ALTER POOL` sets. The default pool always holds producers back, and a fork never does.

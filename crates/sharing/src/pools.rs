@@ -132,6 +132,7 @@ fn rules(catalog: &Catalog) -> Vec<TeamRules> {
         forgetful: views.iter().filter_map(|view| describe_forgetful(catalog, *view, &name)).collect(),
         may_skip: may_skip(catalog, &name, &views),
         owed_to_sinks: owed_to_sinks(catalog, &name),
+        outlasting: catalog.outlasting_views(&name),
         views: views.into_iter().collect(),
         replicates,
         ignored: catalog.ignored_by(&name),

@@ -474,6 +474,7 @@ mod tests {
                     starting_share: None,
                     may_skip: false,
                     owed_to_sinks: Default::default(),
+                    outlasting: Default::default(),
                     replicates: false,
                     forgetful: Vec::new(),
                 }];
@@ -507,6 +508,7 @@ mod tests {
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            outlasting: Default::default(),
             replicates: false,
             forgetful: Vec::new(),
         };

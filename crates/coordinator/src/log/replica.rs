@@ -547,6 +547,7 @@ mod tests {
                 starting_share: None,
                 may_skip: false,
                 owed_to_sinks: Default::default(),
+                outlasting: Default::default(),
                 replicates: false,
                 forgetful: Vec::new(),
             };
@@ -575,6 +576,7 @@ mod tests {
                 starting_share: None,
                 may_skip: false,
                 owed_to_sinks,
+                outlasting: Default::default(),
                 replicates: false,
                 forgetful: Vec::new(),
             });
@@ -641,6 +643,7 @@ mod tests {
                 starting_share: None,
                 may_skip: false,
                 owed_to_sinks: Default::default(),
+                outlasting: Default::default(),
                 replicates: false,
                 forgetful: Vec::new(),
             });

@@ -577,6 +577,7 @@ async fn coverage_outlives_its_views() {
         starting_share: None,
         may_skip: false,
         owed_to_sinks: Default::default(),
+        outlasting: Default::default(),
         replicates: false,
         forgetful: Vec::new(),
     };
@@ -626,6 +627,7 @@ impl Keeping {
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            outlasting: Default::default(),
             replicates: false,
             forgetful,
         };

@@ -561,6 +561,7 @@ mod tests {
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            outlasting: Default::default(),
             replicates: false,
             forgetful,
         };
@@ -668,6 +669,7 @@ mod tests {
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            outlasting: Default::default(),
             replicates: false,
             forgetful: Vec::new(),
         };
