@@ -13,7 +13,7 @@ const UNREAD_BATCH_STATUSES = [401, 403];
 const BUSY_MS_MAX = 50;
 /** A subscription gets some message every second, or every `everyMs`. */
 const SILENCE_MS_MAX = 10_000;
-/** The wait for a subscription's first message grows until it is this long. */
+/** The wait for a subscription to be accepted grows until it is this long. */
 const START_MS_MAX = 160_000;
 /** Long before the connection is given up, its rows no longer pass for live. */
 const QUIET_MS_MAX = 3000;
@@ -53,7 +53,7 @@ export type Interest = {
   queries?: Record<string, string | Query>;
   signal?: AbortSignal;
 };
-type Attempt = { body?: string; type?: string; silenceMs?: number; signal?: AbortSignal; token?: string };
+type Attempt = { body?: string; type?: string; silenceMs?: number; startMs?: number; signal?: AbortSignal; token?: string };
 
 /** The cluster refused a request, or ended a subscription. Trying again will not help. */
 export class FreshetError extends Error {
@@ -185,7 +185,7 @@ export class Client {
       query.set(`params.${name}`, params);
     }
     let [lastToken, renewals, silenceMs] = [null as string | null, 0, SILENCE_MS_MAX];
-    let needsSnapshot = after === undefined;
+    let [needsSnapshot, startMs] = [after === undefined, SILENCE_MS_MAX];
     while (!signal?.aborted) {
       const token = await this.#gateways.token();
       // Another token may see other rows, which no delta would tell.
@@ -194,9 +194,9 @@ export class Client {
       const resume = after === undefined ? "" : `&after=${after}&snapshot=${needsSnapshot}`;
       let [pauseMs, silentSince] = [RETRY_PAUSE_MS, performance.now()];
       try {
-        const attempt = { silenceMs: silenceMs + everyMs, signal, token };
+        const attempt = { silenceMs: silenceMs + everyMs, startMs: startMs + everyMs, signal, token };
         for await (const line of this.#gateways.messages(`subscribe?${query}${resume}`, attempt)) {
-          silentSince = Infinity;
+          [silentSince, startMs] = [Infinity, SILENCE_MS_MAX];
           const message = parse<Message | End>(line);
           if (message.type === "end") {
             const why = message.error?.message ?? message.reason;
@@ -215,7 +215,7 @@ export class Client {
         // A WebSocket shows nothing of a message until it is whole, so the silence may have been a large one.
         if (error.code === "silent_socket") silenceMs *= 2;
         // A gateway says nothing until the live queries have started, and hanging up cancels that work.
-        else if (performance.now() - silentSince > 0.9 * silenceMs && silenceMs < START_MS_MAX) silenceMs *= 4;
+        else if (performance.now() - silentSince > 0.9 * startMs) startMs = Math.min(4 * startMs, START_MS_MAX);
       }
       if (signal?.aborted) return;
       yield null;
@@ -487,7 +487,7 @@ class Gateways {
   }
 
   /** Returns false if the WebSocket did not open. */
-  async *#socket(path: string, { silenceMs = SILENCE_MS_MAX, signal, token }: Attempt): AsyncGenerator<string, boolean> {
+  async *#socket(path: string, { silenceMs = SILENCE_MS_MAX, startMs = silenceMs, signal, token }: Attempt): AsyncGenerator<string, boolean> {
     if (signal?.aborted) return true;
     const [tried, unread] = [this.#current, [] as string[]];
     const offers = token ? ["freshet", `bearer.${base64url(token)}`] : [];
@@ -505,7 +505,7 @@ class Gateways {
     try {
       while (!signal?.aborted && (unread.length > 0 || !isOver)) {
         if (unread.length > 0) yield unread.shift()!;
-        else if (!(await within(silenceMs, new Promise((resolve) => (wake = () => resolve(true)))))) {
+        else if (!(await within(hasOpened ? silenceMs : startMs, new Promise((resolve) => (wake = () => resolve(true)))))) {
           this.#current = (tried + 1) % this.urls.length;
           throw new Unavailable(hasOpened ? "silent_socket" : "no_answer", "The gateway has fallen silent.");
         }
@@ -517,13 +517,13 @@ class Gateways {
     }
   }
 
-  async *text(path: string, { body, type = "text/plain", silenceMs, signal, token }: Attempt): AsyncGenerator<string> {
+  async *text(path: string, { body, type = "text/plain", silenceMs, startMs, signal, token }: Attempt): AsyncGenerator<string> {
     token ??= await this.token();
     const headers: Record<string, string> = token ? { authorization: `Bearer ${token}` } : {};
     const [tried, hangUp] = [this.#current, new AbortController()];
     const abort = () => hangUp.abort();
-    const inTime = <T>(step: Promise<T>) => {
-      const timer = silenceMs && setTimeout(abort, silenceMs);
+    const inTime = <T>(step: Promise<T>, ms = silenceMs) => {
+      const timer = ms && setTimeout(abort, ms);
       return step.finally(() => clearTimeout(timer));
     };
     signal?.addEventListener("abort", abort);
@@ -531,7 +531,7 @@ class Gateways {
     try {
       const post = body !== undefined && { method: "POST", body, headers: { ...headers, "content-type": type } };
       const request = { headers, signal: hangUp.signal, ...post };
-      const response = await inTime(fetch(`${this.urls[tried]}/v1/${path}`, request));
+      const response = await inTime(fetch(`${this.urls[tried]}/v1/${path}`, request), startMs);
       if (!response.ok) throw await inTime(refusal(response));
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
       for (let piece; !(piece = await inTime(reader.read())).done;) yield piece.value;

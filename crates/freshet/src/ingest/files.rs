@@ -2,7 +2,7 @@
 
 use std::{
     io::Read,
-    path::Path,
+    path::{Component, Path, PathBuf},
     sync::{Arc, Once},
 };
 
@@ -64,8 +64,24 @@ impl File {
     /// The fields that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.csv`. `None` is NULL.
     pub fn partitions(&self) -> Vec<(String, Option<String>)> {
         let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-        let folders = self.name.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+        let path = self.whole_path();
+        let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
         folders.map(|(name, value)| (decoded(name), (value != NULL_PARTITION).then(|| decoded(value)))).collect()
+    }
+
+    /// The name with all the folders that the file is in, and no others.
+    fn whole_path(&self) -> String {
+        let Some(absolute) = std::path::absolute(&self.name).ok().filter(|_| self.object.is_none()) else {
+            return self.name.clone();
+        };
+        let mut path = PathBuf::new();
+        for part in absolute.components() {
+            match part {
+                Component::ParentDir => _ = path.pop(),
+                _ => path.push(part),
+            }
+        }
+        path.to_string_lossy().into_owned()
     }
 
     fn local_path(&self) -> &Path {

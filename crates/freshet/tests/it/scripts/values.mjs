@@ -30,6 +30,8 @@ for (const [condition, count] of [
   [sql`NOT (name IN (${[]}))`, 2],
   [sql`id NOT IN (${[]}, ${[1]}, ${[]})`, 1],
   [sql`id <> ALL (ARRAY[${[]}])`, 2],
+  [sql`ARRAY[id] @> ARRAY[${[]}] AND ARRAY[${[]}] <> ARRAY[id]`, 2],
+  [sql`cardinality(ARRAY[${[]}]::int[]) = 0`, 2],
 ]) {
   const query = sql`SELECT id FROM t WHERE ${condition}`;
   assert.equal((await client.sql(query, epoch)).length, count, query.encode().text);
@@ -37,6 +39,12 @@ for (const [condition, count] of [
     assert.equal(live.rows("query").length, count, query.encode().text);
     break;
   }
+}
+
+await assert.rejects(client.sql(sql`SELECT to_jsonb(ARRAY[${[]}])`), /type of empty array/);
+assert.throws(() => sql`SELECT ${1} WHERE 'aa' ~ '(a)\1'`, { code: "invalid_query" });
+for (const name of [null, undefined]) {
+  await assert.rejects(client.subscribe(["v"], { filters: { name } }).next(), { code: "invalid_value" });
 }
 
 await client.sql("CREATE TABLE blobs (id INT PRIMARY KEY, body BYTEA)");

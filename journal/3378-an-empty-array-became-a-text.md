@@ -1,0 +1,7 @@
+# 3378: An empty array became a text
+
+An independent test of the clients found it, as `empty_array_becomes_a_string`. TypeScript's client wrote `'{}'` for every empty `ARRAY[..]`. Where nothing gave that a type it was a text, and in a `jsonb` column an object.
+
+It now does so only beside a comparison or an assignment, and in `ANY` or `ALL`. Elsewhere the server asks for a cast, as PostgreSQL does. We tried sending an empty JSON array as a parameter, which gave the text `[]`.
+
+The tests are the case and `values.mjs`.
