@@ -13,7 +13,7 @@ const UNREAD_BATCH_STATUSES = [401, 403];
 const BUSY_MS_MAX = 50;
 /** A subscription gets some message every second, or every `everyMs`. */
 const SILENCE_MS_MAX = 10_000;
-/** The wait for a subscription to be accepted grows until it is this long. */
+/** The wait for a subscription's first message grows until it is this long. */
 const START_MS_MAX = 160_000;
 /** Long before the connection is given up, its rows no longer pass for live. */
 const QUIET_MS_MAX = 3000;
@@ -492,7 +492,7 @@ class Gateways {
     const [tried, unread] = [this.#current, [] as string[]];
     const offers = token ? ["freshet", `bearer.${base64url(token)}`] : [];
     const socket = new WebSocket(`${this.urls[tried].replace(/^http/, "ws")}/v1/${path}`, offers);
-    let [hasOpened, isOver, wake] = [false, false, () => {}];
+    let [hasOpened, isOver, wake, waitMs] = [false, false, () => {}, startMs];
     const end = () => {
       isOver = true;
       socket.close();
@@ -504,8 +504,10 @@ class Gateways {
     signal?.addEventListener("abort", end);
     try {
       while (!signal?.aborted && (unread.length > 0 || !isOver)) {
-        if (unread.length > 0) yield unread.shift()!;
-        else if (!(await within(hasOpened ? silenceMs : startMs, new Promise((resolve) => (wake = () => resolve(true)))))) {
+        if (unread.length > 0) {
+          waitMs = silenceMs;
+          yield unread.shift()!;
+        } else if (!(await within(waitMs, new Promise((resolve) => (wake = () => resolve(true)))))) {
           this.#current = (tried + 1) % this.urls.length;
           throw new Unavailable(hasOpened ? "silent_socket" : "no_answer", "The gateway has fallen silent.");
         }
@@ -522,8 +524,9 @@ class Gateways {
     const headers: Record<string, string> = token ? { authorization: `Bearer ${token}` } : {};
     const [tried, hangUp] = [this.#current, new AbortController()];
     const abort = () => hangUp.abort();
-    const inTime = <T>(step: Promise<T>, ms = silenceMs) => {
-      const timer = ms && setTimeout(abort, ms);
+    let waitMs = startMs ?? silenceMs;
+    const inTime = <T>(step: Promise<T>) => {
+      const timer = waitMs && setTimeout(abort, waitMs);
       return step.finally(() => clearTimeout(timer));
     };
     signal?.addEventListener("abort", abort);
@@ -531,10 +534,13 @@ class Gateways {
     try {
       const post = body !== undefined && { method: "POST", body, headers: { ...headers, "content-type": type } };
       const request = { headers, signal: hangUp.signal, ...post };
-      const response = await inTime(fetch(`${this.urls[tried]}/v1/${path}`, request), startMs);
+      const response = await inTime(fetch(`${this.urls[tried]}/v1/${path}`, request));
       if (!response.ok) throw await inTime(refusal(response));
       const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
-      for (let piece; !(piece = await inTime(reader.read())).done;) yield piece.value;
+      for (let piece; !(piece = await inTime(reader.read())).done;) {
+        waitMs = silenceMs;
+        yield piece.value;
+      }
     } catch (cause) {
       const error = cause instanceof FreshetError ? cause : silence(cause);
       if (error instanceof Unavailable) this.#current = (tried + 1) % this.urls.length;

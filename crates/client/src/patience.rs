@@ -10,7 +10,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// The time limit for the first message, which may have to wait for a snapshot, or for the gateway to reach `after`.
 pub const FIRST_MESSAGE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// A gateway says nothing until a subscription's live queries have started, and hanging up cancels that work. So the wait
-/// for its reply grows until it is this long.
+/// for the first message grows until it is this long.
 pub const START_WAIT_MAX: Duration = Duration::from_secs(160);
 
 /// A random pause of up to a second, to wait before reconnecting.

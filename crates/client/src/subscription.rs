@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reqwest::{Method, Response};
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 
 use crate::patience::{FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, START_WAIT_MAX, reconnect_pause};
 use crate::{Client, Epoch, Error, Heading, Message};
@@ -19,7 +20,7 @@ pub struct Subscription {
     after: Option<Epoch>,
     connection: Option<Connection>,
     connections: u32,
-    /// How long the next attempt to connect may take.
+    /// How long the next connection waits for its first message.
     start_wait: Duration,
 }
 
@@ -31,6 +32,7 @@ struct Connection {
     searched: usize,
     /// How long to wait for more bytes before the connection is considered lost.
     patience: Duration,
+    has_spoken: bool,
 }
 
 impl Subscription {
@@ -105,13 +107,22 @@ impl Subscription {
                 self.connect().await?;
                 continue;
             };
+            let (began, is_first) = (Instant::now(), !connection.has_spoken);
             if let Some(line) = connection.next_line().await {
+                (connection.has_spoken, self.start_wait) = (true, FIRST_MESSAGE_WAIT_MAX);
                 connection.patience = SILENCE_MAX + self.every.unwrap_or_default();
                 return Ok(line);
+            }
+            if is_first && began.elapsed() >= self.start_wait {
+                self.wait_longer();
             }
             self.interrupt();
             tokio::time::sleep(reconnect_pause()).await;
         }
+    }
+
+    fn wait_longer(&mut self) {
+        self.start_wait = START_WAIT_MAX.min(4 * self.start_wait);
     }
 
     /// Makes one attempt to connect. It returns an error only if retrying would not help.
@@ -123,17 +134,17 @@ impl Subscription {
         let request = self.client.send(Method::GET, &["subscribe"], &parameters, |request| request);
         match tokio::time::timeout(self.start_wait, request).await {
             Ok(Ok(reply)) => {
-                let patience = FIRST_MESSAGE_WAIT_MAX + self.every.unwrap_or_default();
-                self.connection = Some(Connection { reply, received: Vec::new(), searched: 0, patience });
+                let patience = self.start_wait + self.every.unwrap_or_default();
+                self.connection =
+                    Some(Connection { reply, received: Vec::new(), searched: 0, patience, has_spoken: false });
                 self.connections += 1;
-                self.start_wait = FIRST_MESSAGE_WAIT_MAX;
             }
             Ok(Err(Error::Unavailable { .. } | Error::Overloaded { .. })) => {
                 tokio::time::sleep(reconnect_pause()).await
             }
             Ok(Err(error)) => return Err(error),
             Err(_) => {
-                self.start_wait = START_WAIT_MAX.min(4 * self.start_wait);
+                self.wait_longer();
                 self.client.turn_to_next_gateway();
             }
         }
