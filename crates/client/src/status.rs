@@ -174,6 +174,8 @@ pub struct PoolStatus {
     pub views: u32,
     pub workers: u32,
     pub state: String,
+    /// What it waits for to be healthy.
+    pub waits_for: String,
     pub visible_epoch: Epoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,

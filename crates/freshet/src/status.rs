@@ -37,6 +37,9 @@ fn describe(status: &Status) -> Result<()> {
     print(format_args!("rows: {} ingested, {} late", status.ingested_rows, status.late_rows))?;
     let at_work = status.workers.iter().filter(|worker| worker.vnodes > 0).count();
     print(format_args!("workers: {at_work} at work, and the load needs {}", status.workers_needed))?;
+    for pool in status.pools.iter().filter(|pool| !pool.waits_for.is_empty()) {
+        print(format_args!("the pool {} waits for {}", pool.name, pool.waits_for))?;
+    }
     if let Some(bottleneck) = &status.bottleneck {
         print(format_args!("bottleneck: {bottleneck}"))?;
     }

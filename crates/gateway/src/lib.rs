@@ -178,6 +178,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().finish_moves());
             tasks.spawn(gateway.clone().organize_teams());
             tasks.spawn(gateway.clone().adopt_forks());
+            tasks.spawn(gateway.clone().resume_stranded_views());
             tasks.spawn(gateway.clone().tend_plans());
             tasks.spawn(gateway.clone().rebuild_outdated_views());
             tasks.spawn(gateway.clone().watch_swaps());

@@ -108,7 +108,8 @@ impl Gateway {
         let of_teams = serving.filter_map(|team| self.delivery.visible_in(&team.name));
         let visible = of_teams.fold(self.delivery.visible(), |a, b| std::cmp::min_by_key(a, b, |it| it.epoch));
         cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
-        if self.uplink.cluster().is_leader_overdue() {
+        let is_leader_overdue = self.uplink.cluster().is_leader_overdue();
+        if is_leader_overdue {
             let states = cluster.teams.iter_mut().map(|team| &mut team.state).chain([&mut cluster.state]);
             states.filter(|state| **state == ClusterState::Healthy).for_each(|state| *state = ClusterState::Recovering);
         }
@@ -164,6 +165,17 @@ impl Gateway {
         }));
         let is_divided = cluster.teams.iter().any(|team| team.name.always_holds_back() && !team.name.is_first());
         let mut forks = Vec::new();
+        // What a team waits for whose state only this gateway has made worse.
+        let own_wait = match &cluster.bottleneck {
+            _ if !has_leader || is_leader_overdue => "word from a coordinator".to_owned(),
+            Some(_) => "the end of the bottleneck".to_owned(),
+            None => format!("its results to reach gateway {}", self.name),
+        };
+        let explain = |team: &mut TeamStatus| match team.state {
+            ClusterState::Healthy => team.waits_for.clear(),
+            _ if team.waits_for.is_empty() || !has_leader => team.waits_for.clone_from(&own_wait),
+            _ => {}
+        };
         for team in &mut cluster.teams {
             team.reason = crate::sql::teams::reason_for(&team.name, &version.catalog);
             if let Some(visible) = self.delivery.visible_in(&team.name) {
@@ -182,6 +194,7 @@ impl Gateway {
             } else if team.state == ClusterState::Healthy && is_behind(team.visible_epoch) {
                 team.state = ClusterState::Overloaded;
             }
+            explain(team);
         }
         let state_of_default = cluster.state;
         let sources = self.source_lags(&version.catalog, visible.epoch);
@@ -192,8 +205,10 @@ impl Gateway {
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         cluster.epochs_mut().for_each(|epoch| epoch.0 = self.uplink.public(*epoch).0);
         let pool = |team: &TeamStatus| {
-            let sum = TeamStatus::of_pool(&cluster.teams, team.name.as_str())?;
-            Some(TeamStatus { state: if team.name.is_default() { state_of_default } else { sum.state }, ..sum })
+            let mut sum = TeamStatus::of_pool(&cluster.teams, team.name.as_str())?;
+            sum.state = if team.name.is_default() { state_of_default } else { sum.state };
+            explain(&mut sum);
+            Some(sum)
         };
         Status {
             pools: cluster.teams.iter().filter(|team| team.name.is_first()).filter_map(pool).collect(),

@@ -54,6 +54,8 @@ pub(crate) struct Stopped {
     served_tables: BTreeMap<TableId, TeamId>,
     /// For each team, the views that it should compute and does not, whether it serves them or only reads them.
     in_teams: BTreeMap<TeamId, BTreeMap<ViewId, Failure>>,
+    /// Those of them that are only a fork's copies of what its views read. A view that is resumed leaves them behind.
+    copies_in_forks: BTreeSet<(TeamId, ViewId)>,
     /// The teams that have no running worker.
     unavailable: BTreeSet<TeamId>,
     kept: Vec<Kept>,
@@ -72,11 +74,14 @@ impl Stopped {
         };
         let served = in_teams.clone().filter(|(table, _)| catalog.tables.contains_key(table) && is_served(table));
         let unavailable = status.teams.iter().filter(|team| team.state == ClusterState::Unavailable);
+        let replicas = catalog.pools.replicas.iter().flat_map(|(view, all)| all.iter().map(|replica| (*view, replica)));
+        let copies = replicas.filter(|(_, replica)| replica.team.is_fork() && replica.purpose == Purpose::Input);
         let mut stopped = Stopped {
             views: BTreeMap::new(),
             tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
             served_tables: served.map(|(table, team)| (table, team.name.clone())).collect(),
             in_teams: status.teams.iter().map(|team| (team.name.clone(), catalog.stopped_in(team))).collect(),
+            copies_in_forks: copies.map(|(view, replica)| (replica.team.clone(), view)).collect(),
             unavailable: unavailable.map(|team| team.name.clone()).collect(),
             kept: status.kept.clone(),
             stuck: stuck_views(status),
@@ -153,7 +158,8 @@ impl Stopped {
     pub fn into_stops(self) -> Stops {
         let mut stops = Stops { tables: self.tables.into_keys().collect(), views: BTreeMap::new(), stuck: self.stuck };
         for (team, views) in self.in_teams {
-            for (view, failure) in views {
+            for (view, failure) in views.into_iter().filter(|it| !self.copies_in_forks.contains(&(team.clone(), it.0)))
+            {
                 stops.views.entry(view).or_default().insert(team.pool().into(), failure);
             }
         }
@@ -281,6 +287,8 @@ impl Gateway {
 #[cfg(test)]
 mod tests {
     use freshet_plan::Relation;
+    use freshet_protocol::Generation;
+    use freshet_protocol::fork::{Fork, ForkCause};
 
     use super::*;
 
@@ -365,6 +373,21 @@ mod tests {
             assert_eq!((scene.resumes("here"), scene.resumes("there")), (Ok(false), Ok(true)));
             assert!(scene.resumes("twice").unwrap_err().contains("another pool still serves"));
         }
+    }
+
+    #[test]
+    fn resume_blames_a_running_view_no_more_for_its_copy_in_a_fork() {
+        let mut scene = Scene::new(&format!("{VIEWS}; CREATE MATERIALIZED VIEW reader AS SELECT * FROM here"));
+        let Some(Relation::View(reader)) = scene.catalog.find("reader") else { unreachable!() };
+        let (name, old) = (TeamId::default().fork(Generation(2)), scene.catalog.clone());
+        let fork = Some(Fork { views: vec![reader], cause: ForkCause::Cpu });
+        let view_stops = old.views.keys().map(|view| Failure::stopped(*view, "pool_too_far_behind", "")).collect();
+        scene.status.teams.push(TeamStatus { name, fork, view_stops, ..Default::default() });
+        scene.catalog.version = old.version.next();
+        assert!(freshet_sharing::adopt_forks(&mut scene.catalog, &scene.status));
+        freshet_sharing::update_teams(&old, &mut scene.catalog, |_| false, |_| Vec::new(), &[]).unwrap();
+        assert_eq!(scene.listed(), ["reader"]);
+        assert_eq!((scene.resumes("here"), scene.resumes("reader")), (Ok(false), Ok(true)));
     }
 
     #[test]

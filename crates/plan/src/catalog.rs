@@ -585,10 +585,8 @@ impl Catalog {
         // A dropped table is marked as stopped so that a replay skips it. That must not stop its readers in a catalog
         // which is older than the status, and so still has the table.
         let tables: Vec<_> = team.table_stops.iter().filter(|stop| stop.code != DROPPED).cloned().collect();
-        // Likewise a view that has moved to another team is marked as dropped here, and it runs on there.
-        let is_leaving =
-            |view| self.replicas(view).iter().any(|it| it.team == team.name && it.purpose == crate::Purpose::Leaving);
-        let views = team.view_stops.iter().filter(|stop| stop.code != DROPPED || !is_leaving(stop.view));
+        // The same goes for a view that has been dropped, or that the team no longer serves or reads.
+        let views = team.view_stops.iter().filter(|stop| stop.code != DROPPED);
         self.stopped_among(&Vec::from_iter(views.cloned()), &tables, |id| {
             self.replicas(id).iter().find(|replica| replica.team == team.name).map(|replica| replica.since)
         })

@@ -102,6 +102,8 @@ pub struct TeamStatus {
     /// Whether it is running a backfill.
     pub is_building: bool,
     pub state: ClusterState,
+    /// What it waits for to be healthy. It is empty only in that state.
+    pub waits_for: String,
     /// The newest epoch whose results a gateway has, and how long ago that was sealed. The gateway fills them in.
     pub visible_epoch: Epoch,
     pub lag_ms: u64,
@@ -157,7 +159,10 @@ impl TeamStatus {
                 sum.view_stops.extend_from_slice(&team.view_stops);
                 continue;
             }
-            sum.state = std::cmp::max_by_key(sum.state, team.state, |state| state.severity());
+            if team.state.severity() > sum.state.severity() {
+                (sum.state, sum.waits_for) =
+                    (team.state, format!("the team {}, which waits for {}", team.name, team.waits_for));
+            }
             sum.rebalances.extend_from_slice(&team.rebalances);
             sum.load += team.load;
             if team.is_in_transit {

@@ -1,12 +1,13 @@
 //! After the storm: with no operator but one that restarts processes, the cluster must come back whole, and stay so.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::Kind;
 use freshet_protocol::status::{ClusterState, Status, TeamStatus, WorkerState};
+use freshet_protocol::team::Replica;
+use freshet_protocol::{Epoch, Kind};
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, sleep};
@@ -25,11 +26,37 @@ const LAG_EPOCHS_MAX: u64 = 5;
 /// Entries and snapshots that a hasty collector may leave.
 const LOG_OBJECTS_MAX: usize = 64;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// A replica may have this many generations once the faults have ended, and one more for each worker.
+const CALM_GENERATIONS_MAX: usize = 24;
+
+/// The generations that each replica has had since the last fault, by their first epochs.
+#[derive(Default)]
+struct Generations(BTreeMap<Replica, BTreeSet<Epoch>>);
+
+impl Generations {
+    /// Fails if the leader keeps changing its mind.
+    fn check(&mut self, world: &World) {
+        let allowed = CALM_GENERATIONS_MAX + world.hosts(Some(Role::Worker)).len();
+        let placements = world.uplinks().into_iter().flat_map(|uplink| uplink.cluster().placements.clone());
+        for (replica, placement) in placements {
+            let seen = self.0.entry(replica.clone()).or_default();
+            seen.insert(placement.epoch);
+            assert!(seen.len() <= allowed, "{replica} gets one generation after another: {}", describe_teams(world));
+        }
+    }
+}
+
+fn assert_waits_are_named(world: &World) {
+    for TeamStatus { name, state, waits_for, .. } in &world.status().unwrap_or_default().teams {
+        assert_eq!(*state == ClusterState::Healthy, waits_for.is_empty(), "{name} is {state:?}: {waits_for:?}");
+    }
+}
 
 /// Runs the storm and the clients to their ends, and gives the status of the cluster once it is well again.
 pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: impl Future) -> Arc<Status> {
     let (mut storm, mut clients) = (pin!(storm.fuse()), pin!(clients.fuse()));
     let (mut calm_since, mut well_since) = (Instant::now(), Instant::now());
+    let mut generations = Generations::default();
     loop {
         tokio::select! {
             biased;
@@ -37,11 +64,13 @@ pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: im
             _ = &mut clients => {}
             () = sleep(CHECK_INTERVAL) => {}
         }
+        assert_waits_are_named(world);
         if world.is_stormy() || !storm.is_terminated() {
             (calm_since, well_since) = (Instant::now(), Instant::now());
             continue;
         }
         world.hosts(None).into_iter().for_each(|host| world.start(host));
+        generations.check(world);
         cancel_stopped_replan(world).await;
         match examine(world, clients.is_terminated()) {
             Ok(status) if well_since.elapsed() >= WELL_FOR => return status,
@@ -58,9 +87,13 @@ pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: im
 /// Runs the storm, and then restarts whatever is down. Returns when the cluster has had all the time that it may take.
 pub async fn restart_after(world: &World, storm: impl Future<Output = ()>) {
     storm.await;
-    let calm_since = Instant::now();
+    let (calm_since, mut generations) = (Instant::now(), Generations::default());
     while world.is_stormy() || calm_since.elapsed() < RECOVERY_MAX {
         world.hosts(None).into_iter().for_each(|host| world.start(host));
+        assert_waits_are_named(world);
+        if !world.is_stormy() {
+            generations.check(world);
+        }
         sleep(CHECK_INTERVAL).await;
     }
 }
@@ -68,9 +101,12 @@ pub async fn restart_after(world: &World, storm: impl Future<Output = ()>) {
 pub fn describe_teams(world: &World) -> String {
     let Some(status) = world.status() else { return "there is no leader".into() };
     let describe = |team: &TeamStatus| {
-        let TeamStatus { name, state, lag_ms, load, workers, .. } = team;
+        let TeamStatus { name, state, lag_ms, load, workers, waits_for, .. } = team;
+        let waits = if waits_for.is_empty() { "" } else { ", and waits for " };
         let backfill = if team.is_building { " in a backfill" } else { "" };
-        format!("{name} is {state:?}{backfill}, {lag_ms} ms behind, with {load:.1} of {workers} workers busy")
+        format!(
+            "{name} is {state:?}{backfill}, {lag_ms} ms behind, with {load:.1} of {workers} workers busy{waits}{waits_for}"
+        )
     };
     Vec::from_iter(status.teams.iter().map(describe)).join("; ")
 }
@@ -98,7 +134,7 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
         (!world.scenario.hasty_collector || is_tidy(world, &history), "garbage is not collected"),
     ];
     match demands.into_iter().find(|(is_met, _)| !is_met) {
-        Some((_, complaint)) => Err(format!("{complaint}; {}", summary(&status))),
+        Some((_, complaint)) => Err(format!("{complaint}; {}; {}", summary(&status), describe_teams(world))),
         None => Ok(status),
     }
 }

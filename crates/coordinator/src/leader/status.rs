@@ -1,5 +1,7 @@
 //! Puts what the leader knows into an operator's words.
 
+mod state;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use crate::steer::Known;
 
 /// The cluster counts as overloaded while a batch has waited this long for room, or an epoch for the workers.
 const OVERLOADED_AFTER: Duration = Duration::from_secs(1);
+/// A backfill that has been fed nothing for this long is a problem.
+const BUILD_STANDSTILL_MAX: Duration = Duration::from_secs(60);
 const PROBLEMS_MAX: usize = 16;
 const VIEW_COSTS_MAX: usize = 200;
 
@@ -32,6 +36,18 @@ impl Leader {
                 && self.crews[&Replica::of(team)].admission.short_of_memory.is_some()
         });
         Some(BuildStatus { version, progress, waits_for_room })
+    }
+
+    /// Names the backfills that do not get on. A fork is listed among the problems in any case.
+    fn stalled_builds(&self, now: Instant, teams: &[TeamStatus]) -> Vec<String> {
+        let building = teams.iter().filter(|team| team.is_building && !team.name.is_fork());
+        let stalled = building.filter(|team| self.sealer.builders.standstill(now, &team.name) > BUILD_STANDSTILL_MAX);
+        let describe = |TeamStatus { name, waits_for, .. }: &TeamStatus| {
+            let (seconds, why) =
+                (BUILD_STANDSTILL_MAX.as_secs(), if waits_for.is_empty() { "" } else { ": it waits for " });
+            format!("the backfill of the team {name} has not moved for over {seconds} s{why}{waits_for}")
+        };
+        stalled.map(describe).collect()
     }
 
     pub(super) fn status(&self, now: Instant) -> Status {
@@ -67,7 +83,8 @@ impl Leader {
             self.timekeeper.problem(now),
         ];
         let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());
-        let problems: BTreeSet<_> = of_workers.chain(shortages).chain(of_coordinators).collect();
+        let problems: BTreeSet<_> =
+            of_workers.chain(shortages).chain(of_coordinators).chain(self.stalled_builds(now, &teams)).collect();
         let of_default = TeamStatus::of_pool(&teams, DEFAULT_POOL).expect("there is a default team");
         for team in teams.iter_mut().filter(|team| team.name.is_in_default_pool()) {
             team.rebalances.clear();
@@ -123,7 +140,7 @@ impl Leader {
     fn team_status(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> TeamStatus {
         let ledger = self.ledger.replica(&crew.id);
 
-        let state = self.state(now, crew, workers);
+        let (state, waits_for) = self.ailment(now, crew, workers).unwrap_or((ClusterState::Healthy, String::new()));
         let is_overloaded = state == ClusterState::Overloaded
             && crew.admission.restraint(now) != Some(Restraint::Checkpoint)
             && self.store_refusal(crew).is_none();
@@ -141,6 +158,7 @@ impl Leader {
             visible_epoch: Epoch(0),
             lag_ms: crew.admission.backlog_age(now).as_millis() as u64,
             state,
+            waits_for,
             workers_needed: crew.sizing.workers_needed(ledger.members.workers.len(), is_overloaded),
             computed_epoch: crew.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
@@ -154,44 +172,6 @@ impl Leader {
             rebalances: crew.steering.rebalances(&ledger),
             twins: Vec::new(),
             twins_reason: self.twins_reason(crew.id.team.pool()).into(),
-        }
-    }
-
-    fn state(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> ClusterState {
-        let ledger = self.ledger.replica(&crew.id);
-        let members = ledger.members;
-        let owners = || workers.iter().filter(|worker| worker.vnodes > 0);
-        let is_for_fork = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_for_fork);
-        let failed = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure) && !is_for_fork;
-        let is_first = crew.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_first);
-        let halted = crew.steering.roster.progress(members).any(|it| it.is_none_or(|it| it.fault.is_some()));
-        let waited = match self.ledger.settings_of(&crew.id.team).backpressure {
-            true => self.sealer.waited(now),
-            false => crew.admission.backlog_age(now),
-        };
-        let is_deserted = || self.crews_of(crew.id.team.pool()).all(|crew| crew.steering.roster.in_touch(now) == 0);
-        if ledger.is_starting() || ledger.is_closing() {
-            ClusterState::Rebalancing
-        } else if crew.id.team.is_fork() && !members.workers.is_empty() && waited > OVERLOADED_AFTER {
-            ClusterState::Overloaded
-        } else if members.workers.is_empty() || is_first {
-            ClusterState::Starting
-        } else if !self.is_sure(now) || is_deserted() {
-            ClusterState::Unavailable
-        } else if failed || owners().any(|worker| worker.state == WorkerState::Down) {
-            ClusterState::Recovering
-        } else if crew.steering.is_rebalancing() || crew.settling {
-            ClusterState::Rebalancing
-        } else if halted {
-            ClusterState::Recovering
-        } else if waited.max(crew.admission.standstill(now)) > OVERLOADED_AFTER
-            || crew.admission.short_of_memory.is_some()
-            || self.sealer.is_paused
-            || self.store_refusal(crew).is_some()
-        {
-            ClusterState::Overloaded
-        } else {
-            ClusterState::Healthy
         }
     }
 }
@@ -208,9 +188,14 @@ fn of_twins(first: TeamStatus, second: TeamStatus) -> TeamStatus {
         checkpoint_epoch: team.checkpoint_epoch,
     };
     let second_state = if second.state == ClusterState::Starting { ClusterState::Rebalancing } else { second.state };
+    let (state, waits_for) = match second_state.severity() > first.state.severity() {
+        true => (second_state, format!("its twin B, which waits for {}", second.waits_for)),
+        false => (first.state, first.waits_for.clone()),
+    };
     TeamStatus {
         twins: [&first, &second].into_iter().zip(Twin::BOTH).map(twin).collect(),
-        state: std::cmp::max_by_key(first.state, second_state, |state| state.severity()),
+        state,
+        waits_for,
         workers: first.workers + second.workers,
         computed_epoch: first.computed_epoch.max(second.computed_epoch),
         lag_ms: first.lag_ms.min(second.lag_ms),

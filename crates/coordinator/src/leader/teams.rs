@@ -319,7 +319,12 @@ impl Leader {
             false if is_rationed(&self.ledger, name) && ledger.is_awaited() => false,
             false => is_behind_by(&self.ledger, excused, settings.max_lag.saturating_add(crew.headway.excused_lag())),
         };
-        if settings.backpressure || !is_known || fork <= crew.furthest || !is_lost() {
+        // No screen can show another epoch of a view that has been replaced, so its sinks do not wait for one that spins.
+        let holds_up_sinks = name.team.is_fork()
+            && has_backlogs
+            && !self.ledger.has_views(&name.team)
+            && crew.headway.standstill().min(crew.steering.shown.standstill(now)) > freshet_protocol::fork::WAIT_MAX;
+        if settings.backpressure || !is_known || fork <= crew.furthest || !holds_up_sinks && !is_lost() {
             return None;
         }
         let views = self.ledger.rules_of(&name.team).into_iter().flat_map(|rules| rules.views.iter());

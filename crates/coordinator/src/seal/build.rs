@@ -52,6 +52,11 @@ impl Builders {
         self.0.get(team).is_some_and(|builder| builder.short_of_memory)
     }
 
+    /// For how long the team's running build has been fed nothing.
+    pub fn standstill(&self, now: Instant, team: &TeamId) -> Duration {
+        self.0.get(team).and_then(|builder| builder.fed).map_or(Duration::ZERO, |fed| now - fed)
+    }
+
     /// A page that some build is waiting for.
     pub fn wanted_page(&self, ledger: &Ledger) -> Option<Extent> {
         ledger.builds.iter().find_map(|(team, build)| self.0.get(team)?.wanted_page(ledger, build))
@@ -113,6 +118,10 @@ impl Builders {
             let may_feed = may_feed && !ledger.unadopted_forks().any(|fork| fork.id.team.parent() == team);
             self.of(&team).lent_bytes = self.lent_bytes(ledger, &build);
             let step = if may_feed { self.of(&team).step(now, ledger, &mut build) } else { build.empty_step() };
+            let fed = self.of(&team).fed.get_or_insert(now);
+            if step.reads_store() || !step.vnodes.is_empty() {
+                *fed = now;
+            }
             if step.restores.is_some() {
                 // This epoch's input does not reach the build live, so it is fed as old input.
                 build.since = ledger.sealed().epoch.next().next();
@@ -139,6 +148,8 @@ pub struct Builder {
     pub usual_latency: Duration,
     /// The last epoch that fed anything, until it has been computed.
     feeding: Option<(Epoch, Instant)>,
+    /// When a step last had anything, or else when this leader made the first.
+    fed: Option<Instant>,
     /// The newest epoch whose step had any rows, until it has been computed.
     uncomputed: Option<Epoch>,
     /// The same until it is in a checkpoint.
@@ -427,6 +438,19 @@ mod tests {
             builder.observe(now, ledger.sealed().epoch.next());
             builder.note_checkpoint(ledger.sealed().epoch.next());
             assert_eq!(builder.step(now, &ledger, &mut build).last, !(is_stopped && is_replan));
+        }
+    }
+
+    #[test]
+    fn a_build_stands_still_while_it_is_fed_nothing() {
+        let (now, ledger, team, mut builders) =
+            (Instant::now(), Ledger::default(), TeamId::default(), Builders::default());
+        let build =
+            builders.of(&team).start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default());
+        for (seconds, may_feed, standstill) in [(0, false, 0), (70, false, 70), (80, true, 0)] {
+            let now = now + Duration::from_secs(seconds);
+            builders.steps(now, &ledger, [(team.clone(), build.clone())].into(), may_feed);
+            assert_eq!(builders.standstill(now, &team).as_secs(), standstill);
         }
     }
 

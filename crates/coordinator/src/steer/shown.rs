@@ -69,7 +69,8 @@ impl Shown {
         };
     }
 
-    fn standstill(&self, now: Instant) -> Duration {
+    /// For how long all members have been working on the same epoch.
+    pub fn standstill(&self, now: Instant) -> Duration {
         self.working.map_or(Duration::ZERO, |(.., since)| now - since)
     }
 

@@ -208,7 +208,7 @@ impl Gateway {
     }
 
     /// Resumes those of the views with these origins that are stopped. One that can't be resumed holds up only its readers.
-    async fn resume_each(&self, running: &Running, origins: &[ViewId]) -> Result<Epoch> {
+    pub(super) async fn resume_each(&self, running: &Running, origins: &[ViewId]) -> Result<Epoch> {
         let mut outcome = Ok(Epoch(0));
         for &origin in origins {
             let gateway = self.clone();

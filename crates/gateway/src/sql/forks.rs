@@ -4,7 +4,7 @@ pub(super) mod waits;
 
 use std::time::Duration;
 
-use freshet_plan::Catalog;
+use freshet_plan::{Catalog, Relation};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::TeamStatus;
@@ -14,9 +14,11 @@ use freshet_sql::Condition;
 use freshet_uplink::Cluster;
 
 use super::Planner;
-use crate::Gateway;
+use crate::{Gateway, Grant};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How long a stranded view is left to the request that made it.
+const STRANDED_PATIENCE: Duration = Duration::from_secs(2);
 /// A sentence names no more views than this.
 const NAMES_MAX: usize = 8;
 
@@ -71,15 +73,34 @@ pub(super) fn is_stranded(failure: &Failure) -> bool {
 }
 
 impl Gateway {
-    /// The origins of the [stranded](is_stranded) views that are newer than this version.
+    /// The origins of the [stranded](is_stranded) views that are newer than this version. A staged one is left to its request.
     pub(super) async fn stranded_since(&self, version: CatalogVersion) -> crate::Result<Vec<ViewId>> {
         let catalog = &self.delivery.catalogs().newest().await?.catalog;
-        let stranded = self
-            .stopped(catalog)
-            .views
-            .into_iter()
-            .filter(|(view, failure)| is_stranded(failure) && catalog.views[view].created > version);
-        Ok(stranded.map(|(view, _)| catalog.origin(view)).collect())
+        let stranded = self.stopped(catalog).views.into_values().filter(is_stranded).map(|failure| failure.view);
+        let is_due = |view: &ViewId| catalog.views[view].created > version && !catalog.is_staged(Relation::View(*view));
+        Ok(stranded.filter(is_due).map(|view| catalog.origin(view)).collect())
+    }
+
+    /// Resumes the stranded views that no request waits for, such as one that has just come to share the kernel of a view
+    /// that spins. It never returns.
+    pub(crate) async fn resume_stranded_views(self) {
+        let has_any = |cluster: &Cluster| {
+            cluster.status()?.teams.iter().flat_map(|team| &team.view_stops).any(is_stranded).then_some(())
+        };
+        let mut seen = Vec::new();
+        loop {
+            tokio::time::sleep(STRANDED_PATIENCE).await;
+            self.uplink.until(has_any).await;
+            let mut due =
+                std::mem::replace(&mut seen, self.stranded_since(CatalogVersion(0)).await.unwrap_or_default());
+            due.retain(|view| seen.contains(view));
+            let resume = async { self.resume_each(&self.start_statement(&Grant::default())?, &due).await };
+            if !due.is_empty()
+                && let Err(error) = resume.await
+            {
+                tracing::debug!(?error, "a view that needs a new plan could not be resumed");
+            }
+        }
     }
 
     /// No other change of the catalog is accepted while a fork waits for this. It never returns.

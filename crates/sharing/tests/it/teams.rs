@@ -197,5 +197,5 @@ fn a_view_that_has_moved_is_not_stopped_in_a_catalog_older_than_the_status() {
     let stopped = |stop| pool.catalog.stopped_in(&TeamStatus { view_stops: vec![stop], ..Default::default() }).len();
     assert_eq!(stopped(Failure::dropped(pool.view("of_pings"))), 0);
     assert_eq!(stopped(Failure::out_of_memory(pool.view("of_pings"))), 1);
-    assert_eq!(stopped(Failure::dropped(pool.view("of_shops"))), 1);
+    assert_eq!(stopped(Failure::dropped(pool.view("of_shops"))), 0, "it may have moved in two later catalogs");
 }

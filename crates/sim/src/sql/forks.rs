@@ -101,7 +101,7 @@ pub async fn fork_and_merge(world: &World, mut dice: Dice, has_sinks: bool) -> F
                         }
                     }
                 }
-                client.assert_nothing_is_stopped().await;
+                assert_eq!(client.stops().views, [].into(), "no view may be stopped");
             }
             for view in &views {
                 while !client.check(view).await {
@@ -164,18 +164,6 @@ impl Client<'_> {
             }
         }
         forks.any(|fork| spells.get(&fork.name).is_none_or(|(first, last)| *last - *first < COSTLY_FOR))
-    }
-
-    /// A team may stop a replica that the last change has taken from it. So a stop is judged by the newest catalog, which a
-    /// store that ails may not give at once.
-    async fn assert_nothing_is_stopped(&mut self) {
-        let teams = self.world.status().unwrap_or_default().teams.clone();
-        while let Some(stop) = teams.iter().find_map(|team| self.catalog.stopped_in(team).pop_first()) {
-            let newest = self.world.uplink(&mut self.dice).cluster().newest().unwrap_or_default().catalog;
-            assert!(newest.version > self.catalog.version, "no view may be stopped: {stop:?}");
-            self.follow_catalog().await;
-            self.pause().await;
-        }
     }
 
     fn replicas_of(&self, view: &View) -> (ViewId, Vec<Replica>) {

@@ -115,7 +115,7 @@ fn a_sink_gets_each_epochs_changes_of_a_view_that_is_forked_off() {
 
 #[test]
 fn a_sink_gets_each_saved_epoch_of_a_forked_view_that_is_replaced_or_stopped() {
-    assert_all_pass(0..2, |seed| freshet_sim::run_with_changes_of_forked_views(seed, None));
+    assert_all_pass(0..4, |seed| freshet_sim::run_with_changes_of_forked_views(seed, None));
 }
 
 #[test]
@@ -163,7 +163,8 @@ fn every_promise_holds_while_state_is_flushed_merged_and_collected() {
 
 #[test]
 fn every_promise_holds_when_all_is_combined_on_unequal_workers() {
-    assert_all_pass(0..60, |seed| run_mixed(seed, None));
+    // With the last seed, twins fit into the memory only until they are made.
+    assert_all_pass((0..60).chain([1232140011]), |seed| run_mixed(seed, None));
 }
 
 #[test]

@@ -159,7 +159,7 @@ impl<'a> Definer<'a> {
             }
             Condition::NOT_IN_PREREQUISITE_STATE.unless(
                 self.to_resume.is_empty() || statements.len() == 1,
-                "RESUME CASCADE can't be sent with other DDL",
+                "RESUME CASCADE can't be sent with other DDL, and neither can RESUME of a view that is behind in its fork",
             )?;
             policy::check_policies(self.catalog)?;
             self.check_no_new_view_reads_resumed_table()?;

@@ -105,3 +105,33 @@ async fn cheap_replacement_of_spinner_is_stopped_no_more() {
     scene.epoch = scene.client.sql(&cheap).await.unwrap().epoch;
     assert_eq!(scene.run("SELECT g, count FROM v, beats ORDER BY 1").await, json!([[1, 1], [2, 1]]));
 }
+
+#[tokio::test]
+async fn a_view_that_was_to_share_a_spinners_state_is_built_although_its_gateway_has_died() {
+    let groups = "(SELECT id % 7 AS g, count(DISTINCT id) AS ids FROM t GROUP BY 1) groups";
+    let view =
+        format!("CREATE MATERIALIZED VIEW v AS SELECT g FROM {groups}, (SELECT max({SLOW}) FROM t) s WHERE max > ids");
+    let mut scene = Scene::with_views("400ms", &view).await;
+    scene.cluster.kill("w1").unwrap();
+    scene.send("t", "id,n\n1,900000\n".into(), WAIT_MAX).await.unwrap();
+    let sharer = format!(
+        "CREATE MATERIALIZED VIEW sharer AS SELECT g FROM {groups}, (SELECT min(id) FROM t) s WHERE min <= ids"
+    );
+    tokio::select! {
+        answer = scene.client.sql(&sharer) => panic!("it got {answer:?} without a worker"),
+        _ = scene.until("it is in the catalog", |status| status.teams[0].views == 3) => {}
+    }
+    scene.cluster.kill("g1").unwrap();
+    for node in ["g1", "w1"] {
+        scene.cluster.restart(node).unwrap();
+    }
+    let rows = async {
+        loop {
+            match scene.client.select("SELECT g FROM sharer ORDER BY 1", scene.epoch).await {
+                Ok(answer) => return json!(answer.rows),
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    assert_eq!(timeout(WAIT_MAX, rows).await.expect("it is resumed"), json!([[1], [2]]));
+}

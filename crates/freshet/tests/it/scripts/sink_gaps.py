@@ -92,9 +92,7 @@ def replacing_spinner_drops_shown_alerts():
     with scene_of(COSTLY) as (scene, cluster):
         scene.spin()
         cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE id <= 100")
-        cluster.run("ALTER POOL default SET (max_lag = '1 second')")
         assert have_sent(cluster, within=180), show_sinks(cluster)
-        cluster.run("ALTER POOL default SET (max_lag = '1 hour')")
         scene.judge_after_stop()
 
 
