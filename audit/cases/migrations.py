@@ -265,5 +265,26 @@ def fork_of_new_view_stops_older_views():
         return bool(stops), f"{cluster.forked()} is forked off, and these are stopped: {stops}"
 
 
+@bug
+def fork_of_older_view_stops_new_view():
+    """A kernel's only view turns costly just as a newer view joins that kernel. It is forked off, and the newer one is stopped for some seconds."""
+    with Cluster(workers=1) as cluster:
+        cluster.run(f"""CREATE TABLE sales (shop INT, item INT, amount INT) WITH (retention = '1 second');
+            CREATE TABLE shops (shop INT PRIMARY KEY, region INT); CREATE TABLE items (item INT PRIMARY KEY, kind INT); {FUSE}""")
+        cluster.run(";".join(f"CREATE MATERIALIZED VIEW by_{call} AS " + costly(f"SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) GROUP BY 1")
+                             for call in ("sum", "min", "max", "count", "avg")))
+        cluster.run("INSERT INTO shops VALUES (1, 1); INSERT INTO items VALUES (1, 1); INSERT INTO sales VALUES (1, 1, 5)")
+        time.sleep(2)
+        await_checkpoint(cluster)
+        cluster.run("CREATE MATERIALIZED VIEW sound AS SELECT kind, sum(amount) FROM sales JOIN items USING (item) GROUP BY 1")
+        time.sleep(4 * CONTROL)
+        cluster.send("fuse", [{"id": 0, "size": 900_000}])
+        cluster.run("COMMENT ON TABLE items IS 'What we sell'")
+        cluster.send("sales", [{"shop": 1, "item": 1, "amount": 7}])
+        is_stopped = until(lambda: "sound" in cluster.status().get("stopped_views", []), 8)
+        is_right = until(lambda: cluster.sql("TABLE sound")[1].get("rows") == [[1, 7]], 60)
+        return is_stopped or not is_right, f"the newer view was stopped: {bool(is_stopped)}; it has its rows in the end: {is_right}"
+
+
 if __name__ == "__main__":
     main()
