@@ -329,7 +329,8 @@ impl Leader {
         }
         let views = self.ledger.rules_of(&name.team).into_iter().flat_map(|rules| rules.views.iter());
         // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
-        let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
+        let mut views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
+        views.retain(|view| self.ledger.rules_of(&name.team).is_none_or(|rules| !rules.outlasting.contains(*view)));
         // A team with backlogs keeps its checkpoint, so once its views are stopped it can only catch up, or lose its members.
         let has_lost_members = is_deserted && !ledger.members.workers.is_empty();
         if has_backlogs && !has_lost_members && views.iter().all(|view| ledger.members.has_stopped(*view)) {

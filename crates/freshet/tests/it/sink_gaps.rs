@@ -26,6 +26,7 @@ checks! {
     error_drops_other_keys_alerts,
     mended_row_holds_sink,
     sound_row_with_null_counts_as_failed,
+    other_pools_alerts_are_not_sent,
     other_pools_alerts_hold_sink,
     other_views_trouble_loses_inserts,
     sink_without_snapshot_skips_its_request,

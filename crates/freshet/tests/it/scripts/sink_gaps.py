@@ -219,21 +219,39 @@ def sound_row_with_null_counts_as_failed():
             equal(taken(receiver, name), [(row, None), (None, row)] if name == "absent" else [(None, row), (row, None)])
 
 
-def other_pools_alerts_hold_sink():
-    """The second pool shows alerts while the sink's own has stopped the view. It loses the view before the sink gets there."""
-    with scene_of("SELECT id, n FROM t", pool="a", workers=1) as (scene, cluster):
+def other_pools_alerts_are_not_sent():
+    """The sink's pool is away past its `max_lag`, and all nodes restart, while the second pool shows alerts."""
+    source = "CREATE MATERIALIZED VIEW source WITH (pool = 'a') AS TABLE t; CREATE MATERIALIZED VIEW other WITH (pool = 'a') AS TABLE t"
+    with scene_of("SELECT id, n FROM source", pool="a", before=source, workers=1) as (scene, cluster):
         cluster.add("worker", "b1", "--pool", "b")
         assert cluster.settles(60)
         send(cluster, "ALTER MATERIALIZED VIEW alerts SET (pool = 'a, b')")
         cluster.kill("a1")
         cluster.run("ALTER POOL a SET (max_lag = '1 second')")
         write(cluster, "INSERT INTO t VALUES (50, 1)")
-        assert until(lambda: "too far behind" in cluster.log("c1"), 90), cluster.status()
+        assert until(lambda: "other" in cluster.status().get("stopped_views", []), 90), cluster.status()
+        scene.come_and_go(1, 2, 3)
+        cluster.restart()
+        assert cluster.settles(90)
+        scene.judge()
+        equal((named_epochs(cluster, "s"), cluster.status()["stopped_views"]), ([], ["other"]))
+
+
+def other_pools_alerts_hold_sink():
+    """The second pool gets the view once the sink's own has stopped it, and loses it before the sink gets to its alerts."""
+    with scene_of("SELECT id, n FROM t", pool="a", workers=1) as (scene, cluster):
+        cluster.add("worker", "b1", "--pool", "b")
+        assert cluster.settles(60)
+        cluster.kill("a1")
+        cluster.run("ALTER POOL a SET (max_lag = '1 second')")
+        write(cluster, "INSERT INTO t VALUES (50, 1)")
+        assert until(lambda: cluster.status().get("stopped_views") == ["alerts"], 90), cluster.status()
         cluster.run("ALTER POOL a SET (max_lag = '1 hour'); ALTER SINK s PAUSE")
-        scene.come_and_go(1)
-        shown = [epoch for epoch, rows in dict(scene.screen.shown).items() if (1, 1) in rows]
         cluster.start("a1")
         assert cluster.settles(90)
+        cluster.run("ALTER MATERIALIZED VIEW alerts SET (pool = 'a, b')")
+        scene.come_and_go(1)
+        shown = [epoch for epoch, rows in dict(scene.screen.shown).items() if (1, 1) in rows]
         cluster.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE")
         cluster.run("ALTER MATERIALIZED VIEW alerts SET (pool = 'a')")
         cluster.run("ALTER SINK s RESUME; INSERT INTO t VALUES (99, 1)")
