@@ -2,6 +2,7 @@
 //!
 //! A run is a producer whose batches have no rows, only marks. The log takes a batch only if it has the next number, so
 //! each is a compare-and-set. The holder writes one twice a second, and another gateway takes over once they stop.
+//! While the cluster may rest and the run has sent everything, nobody writes one, and nobody takes over.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -23,6 +24,10 @@ const HELD_MAX: Duration = Duration::from_secs(3);
 /// Another gateway takes over after so long without a renewal.
 const TAKEOVER_AFTER: Duration = HELD_MAX.saturating_add(Duration::from_secs(1));
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The newest epoch counts as that for this long after the leader has last vouched for it.
+const VOUCHED_FOR: Duration = Duration::from_secs(2);
+/// An idle run is renewed after so many epochs. Even a new gateway knows more than these, so all agree on whether it is idle.
+const IDLE_EPOCHS_MAX: u64 = 1000;
 const MARKS: [&str; 8] = ["holder", "epoch", "place", "sent", "commits", "bytes", "oldest", "began"];
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -121,10 +126,27 @@ impl Lease {
         }
     }
 
+    /// Whether the cluster may rest, and the log says that all input has been sent.
+    fn is_idle(&self) -> bool {
+        let (sent, now) = (self.logged(), self.gateway.uplink.now());
+        let cluster = self.gateway.uplink.cluster();
+        // Any input is followed by epochs after which the cluster may not rest.
+        let is_quiet = |epoch| cluster.at_or_after(epoch).is_some_and(|it| it.epoch == epoch && it.may_rest);
+        cluster.newest().is_some_and(|newest| {
+            now.since(cluster.current_until(&newest)) < VOUCHED_FOR
+                && (sent.0..sent.0 + IDLE_EPOCHS_MAX).contains(&newest.epoch.0)
+                && (sent.0..=newest.epoch.0).map(Epoch).all(is_quiet)
+        })
+    }
+
     /// Waits until this gateway holds the lease, and gives the number of that renewal.
     pub async fn acquire(&self) -> u64 {
         let mut seen = (0, Instant::now());
         loop {
+            while self.is_idle() {
+                sleep(POLL_INTERVAL).await;
+                seen.1 = Instant::now();
+            }
             match self.read().await {
                 Ok((renewals, holder)) => {
                     if renewals != seen.0 {
@@ -144,11 +166,15 @@ impl Lease {
 
     /// Renews the lease, and returns once it may be lost.
     pub async fn hold(&self, acquired: u64) {
-        for renewal in acquired + 1.. {
+        let mut renewal = acquired;
+        loop {
             let renew = async {
                 loop {
                     sleep(RENEWAL_INTERVAL).await;
-                    if let Some(is_ours) = self.write(renewal).await {
+                    if self.is_idle() {
+                        return true;
+                    } else if let Some(is_ours) = self.write(renewal + 1).await {
+                        renewal += 1;
                         return is_ours;
                     }
                 }

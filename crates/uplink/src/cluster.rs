@@ -37,7 +37,7 @@ pub struct Cluster {
     status: Option<(Arc<Status>, Instant)>,
     /// Why the last leader that was tried has not admitted this gateway.
     pub refusal: Option<String>,
-    /// Of each replica that has had members.
+    /// Of each replica that has had members, until its team is closed.
     pub placements: BTreeMap<Replica, Arc<Placement>>,
     /// The problems of each other gateway, and when it told them.
     problems: BTreeMap<Name, (Problems, Instant)>,
@@ -53,6 +53,11 @@ pub struct Placement {
     /// By rank.
     pub names: Vec<Name>,
     pub owners: Owners,
+}
+
+/// Whether the team still answers. A former one does, for subscribers who resume.
+pub(crate) fn is_open(status: &Status, team: &TeamId) -> bool {
+    status.teams.iter().any(|open| open.name == *team) || status.former_teams.contains(team)
 }
 
 impl Cluster {
@@ -241,6 +246,7 @@ impl Cluster {
     }
 
     pub(crate) fn set_status(&mut self, status: Arc<Status>) {
+        self.placements.retain(|replica, _| is_open(&status, &replica.team));
         (self.status, self.refusal) = (Some((status, Instant::now())), None);
     }
 }
@@ -259,6 +265,19 @@ mod tests {
             tokio::time::advance(Duration::from_millis(750)).await;
             assert_eq!((cluster.is_leader_overdue(), cluster.has_leader()), (is_overdue, true));
         }
+    }
+
+    #[test]
+    fn a_closed_fork_is_forgotten() {
+        let (mut cluster, first) = (Cluster::default(), TeamId::default());
+        let [closed, former] = [2, 3].map(|generation| first.fork(freshet_protocol::Generation(generation)));
+        for team in [&first, &closed, &former] {
+            let placement = Placement { epoch: Epoch(1), names: Vec::new(), owners: Owners::default() };
+            cluster.placements.insert(Replica::of(team), placement.into());
+        }
+        let teams = vec![TeamStatus { name: first.clone(), ..TeamStatus::default() }];
+        cluster.set_status(Status { teams, former_teams: [former.clone()].into(), ..Status::default() }.into());
+        assert!(cluster.placements.into_keys().eq([&first, &former].map(Replica::of)));
     }
 
     #[test]

@@ -48,6 +48,8 @@ pub(crate) struct Node {
     prolonged_uses: Vec<FilterUse>,
     /// By replica.
     questions: BTreeMap<Replica, Questions>,
+    /// How many entries `questions` has ever had.
+    replicas_met: usize,
     /// Each other reference is a [`crate::Staging`].
     pub stagings: Arc<()>,
 }
@@ -71,6 +73,7 @@ impl Node {
             requests: Requests::default(),
             prolonged_uses: Vec::new(),
             questions: BTreeMap::new(),
+            replicas_met: 0,
             stagings: Arc::default(),
         }
     }
@@ -129,8 +132,10 @@ impl Node {
     }
 
     fn questions_of(&mut self, replica: Replica) -> &mut Questions {
-        let ordinal = self.questions.len();
-        self.questions.entry(replica).or_insert_with(|| Questions::of_replica(ordinal))
+        self.questions.entry(replica).or_insert_with(|| {
+            self.replicas_met += 1;
+            Questions::of_replica(self.replicas_met - 1)
+        })
     }
 
     fn hear(&mut self, event: LinkEvent) {
@@ -194,6 +199,7 @@ impl Node {
                     let lists = self.cluster.borrow().filter_uses.lists();
                     lists.into_iter().for_each(|uses| self.obey(Command::Tell(Request::FilterUses(uses))));
                 }
+                self.questions.retain(|replica, it| !it.is_idle() || crate::cluster::is_open(&status, &replica.team));
                 self.cluster.send_modify(|cluster| cluster.set_status(status));
             }
             Notice::Problems(gateway, _) if gateway == self.name => {}

@@ -119,6 +119,10 @@ impl Questions {
         self.detours.heard(from);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
     pub fn is_open(&self, id: u64) -> bool {
         self.open.contains_key(&id)
     }

@@ -6,6 +6,8 @@ use freshet_client::Subscription;
 use freshet_net::Clock;
 use freshet_protocol::{Kind, ObjectKey};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
@@ -191,4 +193,38 @@ async fn resting_cluster_misses_older_copy() {
         }
     };
     timeout(Duration::from_secs(120), noticed).await.expect("the leader misses its last entry");
+}
+
+/// A webhook's URL, and what it is sent.
+async fn webhook() -> (String, mpsc::UnboundedReceiver<String>) {
+    let (listener, (sender, posts)) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut link, _)) = listener.accept().await {
+            let mut request = Vec::new();
+            let is_whole = |it: &[u8]| it.ends_with(if it.starts_with(b"POST") { b"}" } else { b"\r\n\r\n" });
+            while !is_whole(&request) && link.read_buf(&mut request).await.is_ok_and(|bytes| bytes > 0) {}
+            _ = link.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\nConnection: close\r\n\r\n").await;
+            _ = sender.send(String::from_utf8(request).unwrap());
+        }
+    });
+    (url, posts)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_with_sinks_rests_and_they_send_what_comes_next() {
+    let cluster = start("CREATE TABLE t (word TEXT); CREATE MATERIALIZED VIEW v AS SELECT word FROM t").await;
+    let mut hooks = [webhook().await, webhook().await];
+    for (number, (url, _)) in hooks.iter().enumerate() {
+        cluster.sql(&format!("CREATE SINK s{number} FROM v WITH (webhook_url = '{url}')")).await;
+    }
+    let sent = async {
+        until_resting(&cluster).await;
+        cluster.sql("INSERT INTO t VALUES ('awake')").await;
+        for (_, posts) in &mut hooks {
+            while !posts.recv().await.unwrap().contains("awake") {}
+        }
+    };
+    timeout(Duration::from_secs(120), sent).await.unwrap();
 }
