@@ -119,6 +119,7 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
         meter.has_news_for_sinks |= lane.circuit.backlogs.borrow().have_news();
         nanos.iter_mut().zip(&lane.circuit.costs.nanos).for_each(|(sum, nanos)| *sum += nanos.take());
     }
+    meter.next_erasure = lanes.iter().flat_map(|lane| lane.circuit.next_erasures()).min_by_key(|it| it.since + it.age);
     let costs = &lanes[0].circuit.costs;
     meter.costliest = costliest(costs.by_view(nanos).map(|(view, nanos)| (view, nanos / 1000)));
     if misses.iter().any(|reads| *reads > 0) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_operators::{Context, Emit, OverBudget};
 use freshet_plan::Type;
-use freshet_protocol::{Timestamp, Vnode};
+use freshet_protocol::{Deadline, Timestamp, Vnode};
 use freshet_rowstore::{Block, Blocks};
 use freshet_state::{Key, Map};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,12 @@ impl Erasure {
 
     pub fn has_work(&self) -> bool {
         self.retention.is_some() && self.is_kept.contains(&false)
+    }
+
+    /// `None` if it has nothing left to erase, or has yet to look.
+    pub fn next(&self) -> Option<Deadline> {
+        let has_blocks = self.has_work() && ![i64::MIN, i64::MAX].contains(&self.oldest.0);
+        has_blocks.then_some(Deadline { since: self.oldest, age: self.retention?.saturating_add(DELAY) })
     }
 
     pub fn note_appended(&mut self, context: &Context, shard: Vnode, block: Block) {

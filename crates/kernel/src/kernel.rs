@@ -4,8 +4,8 @@ use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, StoredInput, Wake, counts};
-use freshet_protocol::Vnode;
 use freshet_protocol::step::Fuel;
+use freshet_protocol::{Deadline, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_rowstore::{Block, RowId, Rows, StoredRow};
 use freshet_state::Tables;
@@ -359,6 +359,10 @@ impl Operator for Kernel {
     fn stored_input<'a>(&'a self, input: usize, tables: Tables<'a>) -> Option<Box<dyn StoredInput + 'a>> {
         let numbers = self.numbers.as_deref().filter(|_| input == 0)?;
         Some(Box::new(IndexedFacts::open(&self.plan, numbers, tables)))
+    }
+
+    fn next_erasure(&self) -> Option<Deadline> {
+        self.erasure.as_ref()?.next()
     }
 
     fn wake(&self) -> Wake {

@@ -10,7 +10,7 @@
 
 use arrow::array::ArrayRef;
 use freshet_protocol::step::Fuel;
-use freshet_protocol::{Epoch, Leap, Timestamp, Vnode};
+use freshet_protocol::{Deadline, Epoch, Leap, Timestamp, Vnode};
 use freshet_rows::Batch;
 use freshet_scalar::Error;
 use freshet_state::Tables;
@@ -184,6 +184,11 @@ pub trait Operator: Send {
 
     fn wake(&self) -> Wake {
         Wake::OnInput
+    }
+
+    /// From when on being woken lets it erase expired values. A quiet cluster stays awake for that.
+    fn next_erasure(&self) -> Option<Deadline> {
+        None
     }
 
     /// Whether it never emits a negative count. It must not change over the node's life.

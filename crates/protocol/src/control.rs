@@ -166,6 +166,8 @@ pub struct Vitals {
     pub wants_checkpoint: bool,
     /// As [`crate::engine::Meter::has_news_for_sinks`].
     pub has_news_for_sinks: bool,
+    /// As [`crate::engine::Meter::next_erasure`].
+    pub next_erasure: Option<crate::Deadline>,
     /// It has merges of sorted runs that no checkpoint names yet, or waste to free, so checkpoints are of use even without input.
     pub is_merging: bool,
     /// In blocks of sorted runs read a second, as a moving average.

@@ -248,6 +248,8 @@ pub struct Meter {
     pub wants_checkpoint: bool,
     /// Sinks have changes that they may send only once a checkpoint has them.
     pub has_news_for_sinks: bool,
+    /// From when on it has expired values to erase, for which it needs epochs.
+    pub next_erasure: Option<crate::Deadline>,
     /// The views that read the most blocks of sorted runs since the last call, and how many.
     pub misses: Vec<(ViewId, u32)>,
     /// The views to stop if the state must shrink: the few that hold a large part of it. There may be none.

@@ -54,6 +54,20 @@ impl Timestamp {
     }
 }
 
+/// The moment at which something will have reached an age.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deadline {
+    pub since: Timestamp,
+    pub age: Duration,
+}
+
+impl Deadline {
+    /// As for a retention, the leaps do not count.
+    pub fn has_passed(self, now: Timestamp, leaps: &[Leap]) -> bool {
+        self.since <= now.ago(self.age, leaps)
+    }
+}
+
 fn micros(duration: Duration) -> i64 {
     i64::try_from(duration.as_micros()).unwrap_or(i64::MAX)
 }

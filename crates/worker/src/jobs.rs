@@ -421,6 +421,7 @@ impl Worker {
         self.vitals.essential_bytes = meter.essential_bytes;
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         self.vitals.has_news_for_sinks = meter.has_news_for_sinks;
+        self.vitals.next_erasure = meter.next_erasure;
         let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
         let misses: Vec<_> = meter.misses.into_iter().map(per_second).collect();
         self.vitals.view_misses = self.view_misses.update(period, &misses);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Notice;
 use freshet_protocol::status::{ClusterState, WorkerState};
-use freshet_protocol::{Message, Peer};
+use freshet_protocol::{Message, Peer, Timestamp};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -88,7 +88,7 @@ impl Leader {
         }
         let sealed = self.ledger.sealed();
         let time = self.timekeeper.times(now).map(|times| times.cluster);
-        let Some(time) = time.filter(|time| self.is_at_ease(now) && !self.ledger.has_expiry_by(*time)) else {
+        let Some(time) = time.filter(|time| self.is_at_ease(now) && !self.has_work_by(*time)) else {
             return self.rest.disturb(now);
         };
         self.rest.is_resting = sealed.may_rest && time.since(sealed.time) < self.config.rest_after * UPKEEP_FACTOR;
@@ -97,6 +97,16 @@ impl Leader {
             let pulse = |peer: &Peer| (peer.clone(), Message::Resting(self.ledger.next_entry));
             self.outbox.extend(self.rest.standbys.iter().map(pulse));
         }
+    }
+
+    /// Whether an epoch at this time would let go of any rows.
+    fn has_work_by(&self, time: Timestamp) -> bool {
+        let members = self.crews.values().flat_map(|crew| {
+            let workers = &self.ledger.replica(&crew.id).members.workers;
+            workers.iter().filter_map(|worker| crew.steering.roster.process(worker))
+        });
+        let mut erasures = members.filter_map(|member| member.vitals.next_erasure);
+        self.ledger.has_expiry_by(time) || erasures.any(|it| it.has_passed(time, &self.ledger.leaps))
     }
 
     fn is_at_ease(&self, now: Instant) -> bool {
@@ -124,5 +134,31 @@ impl Leader {
             self.committed = self.committed.max(as_of);
             self.rest.unrivalled = self.rest.unrivalled.max(as_of);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::Deadline;
+    use freshet_protocol::control::{Identity, Progress, Report, Vitals};
+
+    use super::*;
+    use crate::{Config, Ledger};
+
+    #[test]
+    fn an_erasure_that_is_due_ends_the_rest() {
+        let (now, peer, mut ledger) = (Instant::now(), Peer::Accepted(1), Ledger::default());
+        let (name, address, replica) = ("w".into(), "w".into(), Default::default());
+        let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
+        Arc::make_mut(&mut ledger.default_mut().members).workers.push(worker.clone());
+        let mut leader = Leader::new(Config::new("c".into(), "c".into()), now, ledger, 0);
+        let next_erasure = Some(Deadline { since: Timestamp(0), age: Duration::from_secs(60) });
+        let vitals = Vitals { next_erasure, ..Vitals::default() };
+        for report in [Report::Hello(worker.into(), Progress::default()), Report::Heartbeat(vitals.into())] {
+            leader.receive(now, &peer, Message::Report(report));
+        }
+        assert_eq!([59, 60].map(|seconds| leader.has_work_by(Timestamp(seconds * 1_000_000))), [false, true]);
     }
 }

@@ -307,6 +307,15 @@ impl Circuit {
         self.stages.iter().any(|stage| !stage.every_epoch.is_empty() || is_new_minute && !stage.every_minute.is_empty())
     }
 
+    /// As [`freshet_operators::Operator::next_erasure`], for each operator that has one.
+    pub fn next_erasures(&self) -> impl Iterator<Item = freshet_protocol::Deadline> {
+        let erasing = self.stages.iter().flat_map(|stage| &stage.every_minute);
+        erasing.filter_map(|vertex| match &*self.vertices[*vertex].role.borrow() {
+            Role::Stateful(operator) => operator.next_erasure(),
+            _ => None,
+        })
+    }
+
     /// The operators of a stage that are called even without records.
     pub fn woken(
         &self,

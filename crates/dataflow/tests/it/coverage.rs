@@ -55,6 +55,25 @@ fn a_kernel_keeps_nothing_of_the_facts_that_only_dropped_views_covered() {
 }
 
 #[test]
+fn resting_kernel_keeps_expired_columns() {
+    let mut local = with_strategy(Local::new(1, 0), Strategy::AlwaysKernel);
+    local.define(TABLES);
+    local.define(
+        "CREATE MATERIALIZED VIEW v AS SELECT z.a, max(x * z.id) FROM pings JOIN zones z ON z.id = zone GROUP BY z.a",
+    );
+    local.settle();
+    let mut awaited_after = |pings: &[[i32; 4]], seconds| {
+        local.insert("pings", pings);
+        local.settle();
+        local.pass_time(Duration::from_secs(seconds));
+        local.seal();
+        local.settle();
+        local.engines().find_map(|engine| engine.meter().next_erasure).map(|deadline| deadline.age.as_secs())
+    };
+    assert_eq!([awaited_after(&[[1, 1, 1, 1]], 200), awaited_after(&[], 120)], [Some(240), None]);
+}
+
+#[test]
 fn a_resumed_view_shares_a_store_again_but_none_that_has_forgotten_its_facts() {
     resume_one_of_two("late");
     resume_one_of_two("early");
