@@ -68,3 +68,20 @@ pub fn run_in_a_full_store(seed: u64) -> Result<(), String> {
     };
     simulate(scenario, dice, fill, async |_, _| {}).map(drop)
 }
+
+/// The workers of a second pool die. Once its short `max_lag` has stopped its views, the log must not be kept for it.
+pub fn run_beside_a_dead_pool(seed: u64) -> Result<(), String> {
+    let mut dice = Dice::new(seed);
+    let mut scenario = Scenario { storm: WARM_UP + 2 * STAY, ..busy_scenario(seed, &mut dice) };
+    scenario.pools.push((TeamId::first("east"), PoolSettings { backpressure: false, max_lag: Duration::from_secs(4) }));
+    let kill = async |world: &World, _| {
+        sleep(WARM_UP).await;
+        world.hosts(Some(Role::Worker)).into_iter().skip(1).step_by(2).for_each(|worker| world.kill(worker));
+        sleep(STAY).await;
+        let sealed = world.status().expect("the leader is not struck").sealed_epoch;
+        sleep(STAY).await;
+        let oldest = world.bucket.references().oldest_checkpoint();
+        assert!(oldest > sealed, "all input since epoch {oldest} is kept");
+    };
+    simulate(scenario, dice, kill, async |_, _| {}).map(drop)
+}

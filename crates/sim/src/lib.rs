@@ -38,7 +38,7 @@ use tokio::sync::mpsc;
 
 pub use crate::copy::{join_while_the_store_takes_no_writes, run_beside_a_copy};
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
-pub use crate::garbage::{run_beside_a_stuck_replica, run_in_a_full_store};
+pub use crate::garbage::{run_beside_a_dead_pool, run_beside_a_stuck_replica, run_in_a_full_store};
 use crate::scenario::Scenario;
 pub use crate::sql::{Changed, Forked, Regrouped};
 pub use crate::trace::{Trace, traced};

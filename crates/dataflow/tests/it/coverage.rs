@@ -62,7 +62,7 @@ fn resting_kernel_keeps_expired_columns() {
         "CREATE MATERIALIZED VIEW v AS SELECT z.a, max(x * z.id) FROM pings JOIN zones z ON z.id = zone GROUP BY z.a",
     );
     local.settle();
-    let mut awaited_after = |pings: &[[i32; 4]], seconds| {
+    let mut awaited_after = |pings: &[[i64; 4]], seconds| {
         local.insert("pings", pings);
         local.settle();
         local.pass_time(Duration::from_secs(seconds));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_coordinator::{Entry, Ledger};
 use freshet_protocol::index::Index;
-use freshet_protocol::{Extent, Kind, version};
+use freshet_protocol::{Epoch, Extent, Kind, version};
 use freshet_store::Block;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
@@ -76,6 +76,10 @@ impl References {
             self.indexes.insert(extent, needed);
         }
         Ok(())
+    }
+
+    pub fn oldest_checkpoint(&self) -> Epoch {
+        self.ledger.oldest_checkpoint()
     }
 
     pub fn state_bytes(&self) -> usize {
