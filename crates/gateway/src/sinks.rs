@@ -141,6 +141,8 @@ impl Gateway {
                 Ok(_) if problem.is_some() => "waiting",
                 Ok(_) => "running",
             };
+            // An idle sink logs no more progress.
+            let sent = self.uplink.cluster().unchanged_until(sent);
             let lag_ms = oldest.map_or(0, |time| self.uplink.now().since(time).as_millis() as u64);
             SinkStatus {
                 name: name.clone(),

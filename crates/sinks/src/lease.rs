@@ -130,12 +130,10 @@ impl Lease {
     fn is_idle(&self) -> bool {
         let (sent, now) = (self.logged(), self.gateway.uplink.now());
         let cluster = self.gateway.uplink.cluster();
-        // Any input is followed by epochs after which the cluster may not rest.
-        let is_quiet = |epoch| cluster.at_or_after(epoch).is_some_and(|it| it.epoch == epoch && it.may_rest);
         cluster.newest().is_some_and(|newest| {
             now.since(cluster.current_until(&newest)) < VOUCHED_FOR
-                && (sent.0..sent.0 + IDLE_EPOCHS_MAX).contains(&newest.epoch.0)
-                && (sent.0..=newest.epoch.0).map(Epoch).all(is_quiet)
+                && newest.epoch.0 < sent.0 + IDLE_EPOCHS_MAX
+                && cluster.was_quiet(sent, newest.epoch)
         })
     }
 

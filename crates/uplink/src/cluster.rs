@@ -82,6 +82,16 @@ impl Cluster {
         self.rest.is_some_and(|(rested, _)| rested == epoch)
     }
 
+    /// Whether it may have rested after each epoch from `first` to `last`. Input is followed by epochs after which it may not.
+    pub fn was_quiet(&self, first: Epoch, last: Epoch) -> bool {
+        first <= last && (first.0..=last.0).all(|epoch| self.sealed.get(&Epoch(epoch)).is_some_and(|it| it.may_rest))
+    }
+
+    /// The epoch of the last rest, if nothing has changed between this one and that. Otherwise this one.
+    pub fn unchanged_until(&self, epoch: Epoch) -> Epoch {
+        self.rest.map(|(rested, _)| rested).filter(|rested| self.was_quiet(epoch, *rested)).unwrap_or(epoch)
+    }
+
     /// The newest epoch, if the cluster has rested since.
     pub(crate) fn resting_at(&self) -> Option<Epoch> {
         self.rest.map(|(epoch, _)| epoch).filter(|epoch| Some(*epoch) == self.sealed_epoch())

@@ -141,8 +141,8 @@ impl Leader {
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::Deadline;
-    use freshet_protocol::control::{Identity, Progress, Report, Vitals};
+    use freshet_protocol::control::{Identity, Progress, Report, Topology, Vitals};
+    use freshet_protocol::{Deadline, Rank, VNODES};
 
     use super::*;
     use crate::{Config, Ledger};
@@ -152,7 +152,9 @@ mod tests {
         let (now, peer, mut ledger) = (Instant::now(), Peer::Accepted(1), Ledger::default());
         let (name, address, replica) = ("w".into(), "w".into(), Default::default());
         let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
-        Arc::make_mut(&mut ledger.default_mut().members).workers.push(worker.clone());
+        let members = Arc::make_mut(&mut ledger.default_mut().members);
+        (members.workers, members.owners) = (vec![worker.clone()], vec![Rank(0); VNODES].into());
+        members.topology = Topology { hub_of: vec![Rank(0)], hops: 1 };
         let mut leader = Leader::new(Config::new("c".into(), "c".into()), now, ledger, 0);
         let next_erasure = Some(Deadline { since: Timestamp(0), age: Duration::from_secs(60) });
         let vitals = Vitals { next_erasure, ..Vitals::default() };

@@ -183,6 +183,11 @@ fn garbage_is_collected_beside_a_replica_that_stands_still() {
 }
 
 #[test]
+fn dead_pool_keeps_store_past_max_lag() {
+    assert_all_pass(0..4, freshet_sim::run_beside_a_dead_pool);
+}
+
+#[test]
 fn a_full_store_gets_back_the_room_of_checkpoints_that_never_ended() {
     assert_all_pass((0..10).chain(twin_seeds(2)), freshet_sim::run_in_a_full_store);
 }
