@@ -275,5 +275,26 @@ def sql_file_with_byte_order_mark_fails():
         return done.returncode != 0, f"it said {done.stderr.splitlines()[:1]}"
 
 
+@bug
+def new_gateway_needs_a_write():
+    """A gateway that starts while the store takes no writes serves nothing."""
+    bucket, takes_writes = Bucket(), threading.Event()
+
+    def refuse(key):
+        assert takes_writes.is_set() or key.endswith("/") or not key
+
+    with Cluster(workers=1, store="s3://bucket/store", environment=bucket.environment) as cluster:
+        cluster.run("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t; INSERT INTO t VALUES (7)")
+        if not CONTROL:
+            bucket.before = refuse
+        cluster.restart("g1")
+        replies = []
+        serves = until(lambda: replies.append(cluster.sql("SELECT * FROM v, t", timeout=15)) or replies[-1][1].get("rows") == [[7, 7]], 30)
+        serves = serves and next(cluster.subscribe({"views": "v"}))["views"]["v"]["rows"] == [[7]]
+        takes_writes.set()
+        assert until(lambda: cluster.send("t", [{"n": 1}], "producer=p&seq=1")[0] == 200, 60), "it takes no batch afterwards"
+        return not serves, f"its last answer during the outage was {replies[-1]}"
+
+
 if __name__ == "__main__":
     main()

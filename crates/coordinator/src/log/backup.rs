@@ -175,8 +175,16 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
 
     let older = earlier.into_iter().filter(|number| *number < ledger.next_entry);
     to.delete(older.map(|number| path(SNAPSHOTS, number)).collect()).await;
-    let mut collector = Collector::new(log, config.orphan_epochs);
-    collector.collect(&ledger).await?;
+    let mut collector = Collector::new(log.clone(), config.orphan_epochs);
+    let collected = collector.collect(&ledger).await;
+    // A later backup that has ended first has all that this one would have, and may have deleted our objects.
+    if log.numbers(SNAPSHOTS).await.last() > Some(&ledger.next_entry) {
+        to.delete(vec![path(SNAPSHOTS, ledger.next_entry)]).await;
+        let later = log.load().await?;
+        let epoch = later.sealed().epoch;
+        return Ok(Copied { epoch, public_epoch: later.numbering.public(epoch), damaged, ..copied });
+    }
+    collected?;
     // Another backup to this place may be copying the state of generations that our ledger does not know.
     let saved = ledger.oldest_checkpoint();
     collector.spare_state(|key| key.born > saved && !present.contains(key));

@@ -220,7 +220,10 @@ async fn a_cluster_with_sinks_rests_and_they_send_what_comes_next() {
         cluster.sql(&format!("CREATE SINK s{number} FROM v WITH (webhook_url = '{url}')")).await;
     }
     let sent = async {
-        until_resting(&cluster).await;
+        let rested = until_resting(&cluster).await["sealed_epoch"].as_u64();
+        while cluster.get(0, "/v1/status").await.1["sinks"][0]["sent_epoch"].as_u64() < rested {
+            sleep(Duration::from_millis(50)).await;
+        }
         cluster.sql("INSERT INTO t VALUES ('awake')").await;
         for (_, posts) in &mut hooks {
             while !posts.recv().await.unwrap().contains("awake") {}

@@ -103,6 +103,33 @@ async fn spinning_fork_keeps_all_checkpoints() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_a_later_one_overtakes_ends_with_that_ones_epoch() {
+    let (mut writer, mut member) = begin().await;
+    let (config, store, files) =
+        (Config { log_block_entries: 4, ..config() }, writer.log.store.clone(), Arc::new(InMemory::new()));
+    let mut save_whole = async || {
+        writer.seal(1).await;
+        let parts = vec![("w".into(), member.write(&writer, Block::of(&Index::default())).await)];
+        let checkpoint = Checkpoint { epoch: writer.ledger.sealed().epoch, parts, ..Checkpoint::default() };
+        writer
+            .append(vec![Record::Replica(Replica::default(), ReplicaRecord::Checkpoint(checkpoint.into()))])
+            .await
+            .unwrap();
+    };
+    save_whole().await;
+    let link = ThrottleConfig { wait_put_per_call: Duration::from_secs(2), ..ThrottleConfig::default() };
+    let slow = Store::over(Arc::new(ThrottledStore::new(files.clone() as Arc<dyn object_store::ObjectStore>, link)), 2);
+    let later = async {
+        // The first has copied its objects by then, and is writing its snapshot.
+        sleep(Duration::from_secs(3)).await;
+        save_whole().await;
+        extend_backup(&config, &store, &Store::over(files, 3)).await
+    };
+    let (first, later) = join(extend_backup(&config, &store, &slow), later).await;
+    assert_eq!(first.unwrap().epoch, later.unwrap().epoch);
+}
+
 #[tokio::test]
 async fn a_deposed_leader_deletes_nothing_of_later_generations() {
     let (mut writer, _) = begin().await;
