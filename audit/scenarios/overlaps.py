@@ -273,23 +273,23 @@ async def busy_backups(cluster, traffic, rng):
         cluster.resume(*WORKERS)
         await replacing
 
-    async def litter():
-        """Leaves objects that are too young for the backup's lease, as a worker does that dies in a checkpoint."""
-        for number in itertools.count():
-            newest = max(key for key in bucket.objects if key.startswith("cluster/state/"))
-            bucket.objects[re.sub("-[0-9a-f]{16}", f"-{number:016x}", newest)] = bucket.objects[newest]
-            await sleep(1)
+    async def end_leases():
+        """A backup must be right without its lease, which would leave the collector nothing to delete."""
+        while True:
+            for key in [key for key in bucket.objects if "/log/lease-" in key]:
+                del bucket.objects[key]
+            await sleep(0.05)
 
     async def while_the_collector_deletes():
         bucket.stalled = lambda node, verb, key: node == "tool" and "/state/" in key
         copying = asyncio.create_task(run_tool(cluster, "backup", "--store", "s3://audit/cluster", "--to", backup))
         await bucket.next_request("tool GET .*/state/")
         await cluster.crash(rng.choice(WORKERS), seconds=1)
-        littering = asyncio.create_task(litter())
+        ending = asyncio.create_task(end_leases())
         for _ in range(3):
             await bucket.next_request(r"c\d DELETE")
             await sleep(2)
-        littering.cancel()
+        ending.cancel()
         bucket.stalled = lambda node, verb, key: False
         await copying
 
