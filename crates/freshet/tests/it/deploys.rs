@@ -14,6 +14,12 @@ fn a_thousand_screens_outlast_the_guide_to_dbt_under_faults_and_after_a_restore(
     check("deploys.py", "screens");
 }
 
+/// Also the cases `dbt_cannot_rename_a_guarded_column` and `dbt_build_fails_on_unchanged_seed`.
+#[test]
+fn dbt_threads_conflict_over_a_reader() {
+    check("deploys.py", "edits");
+}
+
 #[test]
 fn the_adapter_passes_dbts_own_tests() {
     check("deploys.py", "suite");

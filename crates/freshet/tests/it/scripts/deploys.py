@@ -7,6 +7,7 @@ import json
 import os
 import re
 import resource
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -175,6 +176,43 @@ def screens():
             cluster.run("ALTER SCHEMA dbt_ann SWAP WITH prod")
             open_screens.come_to_show(1200, 2000)
             print(dict(open_screens.types))
+
+
+def edits():
+    with rig.Cluster(workers=1, token=ADMINISTRATOR) as cluster:
+        cluster.run(GUIDE[0][2] + "INSERT INTO loads VALUES (1, 'ann', 1), (2, 'bob', 1)")
+        cluster.run("CREATE TABLE moves (port INT) WITH (retention = '1 day')")
+        folder, token = cluster.folder, create_token(cluster, "ann", subscribe=["prod.guarded"])
+        write_project(folder, cluster, {})
+        shutil.rmtree(folder / "models")
+
+        def build(version, column, seeded):
+            attached = {"policies": {"own": f"{column} = current_user", column: f"{column} = ''"}, "indexes": [{"columns": [column]}]}
+            ports = {"column_types": {"fee": "numeric(6, 2)"}}
+            files = {f"models/{name}.sql": f"select id, kg * {version} as {name} from public.loads" for name in "abc"}
+            files |= {f"seeds/{name}.csv": f"id,{name}\n{seeded}" for name in "de"}
+            files |= {
+                "models/joined.sql": "select * from {{ ref('a') }}" + "".join(f" join {{{{ ref('{it}') }}}} using (id)" for it in "bcde"),
+                "models/guarded.sql": f"{{{{ config({attached}) }}}} select id, dispatcher as {column} from public.loads",
+                "models/busy.sql": "select port, count(*) from public.moves join {{ ref('ports') }} using (port) group by 1",
+                "seeds/ports.csv": "port,Name,fee,depth,since,seen,open,none\n1,O'slo 5%,1.5,0.1,2020-01-02,2020-01-02 03:04:05,true,\n"
+                + "2,,2,3,,,false,\n" * 2,
+                "seeds/ports.yml": json.dumps({"seeds": [{"name": "ports", "config": ports}]}),
+            }
+            for name, text in files.items():
+                (folder / name).parent.mkdir(exist_ok=True)
+                (folder / name).write_text(text)
+            with_dbt("dbt build --target prod", folder)
+            assert cluster.run(f"SELECT {column} FROM prod.guarded", token=token) == [["ann"]]
+            assert cluster.run("SELECT count(*) FROM pg_indexes WHERE tablename = 'guarded'") == [[1]]
+            return cluster.ask("GET", "/v1/catalog")[1]["version"], cluster.run("TABLE prod.joined")
+
+        assert build(1, "who", "1,x\n") == build(1, "who", "1,x\n")
+        assert build(2, "agent", "1,X\n")[1] == [[1, 2, 2, 2, "X", "X"]]
+        cluster.run("DROP MATERIALIZED VIEW prod.busy; INSERT INTO prod.ports SELECT * FROM prod.ports WHERE port = 2")
+        (folder / "seeds/d.yml").write_text("seeds: [{name: d, config: {meta: {policies: {own: id = 1}}}}]")
+        with_dbt("dbt seed --target prod | grep 'have policies'", folder)
+        assert cluster.run("SELECT count(*) FROM prod.ports") == [[3]]
 
 
 def suite():

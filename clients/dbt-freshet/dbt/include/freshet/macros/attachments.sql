@@ -1,9 +1,31 @@
 {#- What goes with a materialized view. Each macro makes the view have what its configuration lists, and changes nothing
     that is already right. If the configuration lacks the key, the macro leaves alone what was made by hand. -#}
 
+{#- A replacement is refused if it takes away a column that a policy or an index reads. Nobody sees the view as this leaves
+    it, since the same transaction gives the policies their conditions again. Subscribers would still get a snapshot, so
+    the policies are not touched without need. -#}
+{% macro freshet_release_columns(relation, replacement, policies, indexes) %}
+  {% set wanted = [] %}
+  {% for index in indexes or [] %} {% do wanted.append(freshet_index_name(relation, index)) %} {% endfor %}
+  {% for name in run_query('select indexname from pg_indexes where ' ~ freshet_is_on(relation)).columns[0].values() %}
+    {% if indexes is not none and name.startswith('dbt_') and name not in wanted %}
+      {% call statement('index') %} drop index {{ freshet_name(relation.schema) }}.{{ freshet_name(name) }} {% endcall %}
+    {% endif %}
+  {% endfor %}
+  {% if policies is not none and adapter.is_refused(replacement) %}
+    {% for name in freshet_policies_of(relation) %}
+      {% call statement('policy') %} alter policy {{ freshet_name(name) }} on {{ relation }} using (false) {% endcall %}
+    {% endfor %}
+  {% endif %}
+{% endmacro %}
+
+{% macro freshet_policies_of(relation) %}
+  {{ return(run_query('select policyname from pg_policies where ' ~ freshet_is_on(relation)).columns[0].values()) }}
+{% endmacro %}
+
 {% macro freshet_apply_policies(relation, policies) %}
   {% if policies is none %} {{ return('') }} {% endif %}
-  {% set existing = run_query('select policyname from pg_policies where ' ~ freshet_is_on(relation)).columns[0].values() %}
+  {% set existing = freshet_policies_of(relation) %}
   {% for name in existing if name not in policies %}
     {% do run_query('drop policy ' ~ freshet_name(name) ~ ' on ' ~ relation) %}
   {% endfor %}
@@ -19,20 +41,16 @@
 {% endmacro %}
 
 {#- An index is named after its columns, so an unchanged one is found again. -#}
+{% macro freshet_index_name(relation, index) %}
+  {{ return('dbt_' ~ local_md5(relation.identifier ~ ' ' ~ index.columns | join(', '))) }}
+{% endmacro %}
+
 {% macro freshet_apply_indexes(relation, indexes) %}
-  {% if indexes is none %} {{ return('') }} {% endif %}
-  {% set wanted = [] %}
-  {% for index in indexes %}
-    {% set columns = index.columns | join(', ') %}
-    {% do wanted.append('dbt_' ~ local_md5(relation.identifier ~ ' ' ~ columns)) %}
+  {% for index in indexes or [] %}
     {% call statement('index') %}
-      create {{ 'unique' if index.get('unique') }} index if not exists {{ wanted[-1] }} on {{ relation }} ({{ columns }})
+      create {{ 'unique' if index.get('unique') }} index if not exists {{ freshet_index_name(relation, index) }}
+      on {{ relation }} ({{ index.columns | join(', ') }})
     {% endcall %}
-  {% endfor %}
-  {% for name in run_query('select indexname from pg_indexes where ' ~ freshet_is_on(relation)).columns[0].values() %}
-    {% if name.startswith('dbt_') and name not in wanted %}
-      {% do run_query('drop index ' ~ freshet_name(relation.schema) ~ '.' ~ freshet_name(name)) %}
-    {% endif %}
   {% endfor %}
 {% endmacro %}
 

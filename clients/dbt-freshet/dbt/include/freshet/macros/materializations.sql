@@ -38,7 +38,7 @@
   {% if config.get('contract').enforced %}
     {{ get_assert_columns_equivalent(sql) }}
   {% endif %}
-  {% call statement('main') %}
+  {% set replacement %}
     {{ config.get('sql_header') or '' }}
     {% if existing is not none and existing.type != kind %}
       drop {{ existing.type | replace('_', ' ') }} {{ existing }} cascade;
@@ -46,7 +46,11 @@
     create or replace {{ kind | replace('_', ' ') }} {{ relation }}
     {% if options %} with ({{ freshet_options(options) }}) {% endif %}
     as {{ sql }}
-  {% endcall %}
+  {% endset %}
+  {% if existing is not none and kind != 'view' %}
+    {% do freshet_release_columns(relation, replacement, freshet_config('policies'), config.get('indexes')) %}
+  {% endif %}
+  {% call statement('main') %} {{ replacement }} {% endcall %}
   {% if kind != 'view' %}
     {% do freshet_apply_indexes(relation, config.get('indexes')) %}
     {% do freshet_apply_policies(relation, freshet_config('policies')) %}
