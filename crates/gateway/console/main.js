@@ -7,7 +7,7 @@ import { boardPage } from "./pages/board.js";
 import { clusterPage } from "./pages/cluster.js";
 import { sqlPage } from "./pages/sql.js";
 import { viewsPage } from "./pages/views.js";
-import { drawHeader } from "./parts/header.js";
+import { drawFault, drawHeader } from "./parts/header.js";
 
 const PAGES = { board: boardPage, cluster: clusterPage, views: viewsPage, sql: sqlPage };
 
@@ -18,10 +18,30 @@ function wanted() {
   const [, name, argument = ""] = location.hash.split("/");
   const exists = Object.hasOwn(PAGES, name) && (name !== "board" || cluster.demo);
   const home = cluster.demo ? "board" : "cluster";
-  return exists ? { name, argument: decodeURIComponent(argument) } : { name: home, argument: "" };
+  return exists ? { name, argument: decoded(argument) } : { name: home, argument: "" };
 }
 
+/** A percent sign that was typed into the address may stand for itself. */
+function decoded(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}
+
+/** What can't be drawn anew must not pass for the present. */
 function draw() {
+  try {
+    drawPage();
+  } catch (error) {
+    main.classList.add("stale");
+    drawFault(error);
+    reportError(error);
+  }
+}
+
+function drawPage() {
   const { name, argument } = wanted();
   drawHeader(name);
   main.classList.toggle("stale", Boolean(cluster.error));

@@ -52,14 +52,14 @@ impl Leader {
 
     pub(super) fn status(&self, now: Instant) -> Status {
         let (ledger, default) = (&self.ledger, || self.crews_of(DEFAULT_POOL));
-        let (mut workers, mut teams) = (Vec::new(), Vec::new());
+        let (mut workers, mut in_forks, mut teams) = (Vec::new(), Vec::new(), Vec::new());
         let firsts = self.open_crews().filter(|crew| crew.id.twin == Twin::A);
         let (retired, firsts): (Vec<_>, Vec<_>) = firsts.partition(|crew| crew.is_retired(now));
         for first in firsts {
             let mut describe = |crew: &Crew| {
                 let own = crew.worker_statuses(now, &self.ledger.replica(&crew.id));
                 let status = self.team_status(now, crew, &own);
-                workers.extend(own.into_iter().filter(|_| !crew.id.team.is_fork()));
+                if crew.id.team.is_fork() { &mut in_forks } else { &mut workers }.extend(own);
                 status
             };
             let team = describe(first);
@@ -70,7 +70,14 @@ impl Leader {
         }
         let late_rows = |crew: &Crew| self.twin_of(crew).map_or(0, |twin| twin.late_rows).max(crew.late_rows);
         let late_rows: u64 = default().filter(|crew| crew.id.twin == Twin::A).map(late_rows).sum();
-        let workers = by_process(workers);
+        let mut workers = by_process(workers);
+        // A fork gives way to the teams, so its work is no reason for their lag.
+        let bottleneck = self.bottleneck(now, &workers);
+        for seat in in_forks {
+            if let Ok(at) = workers.binary_search_by_key(&(&seat.pool, &seat.name), |it| (&it.pool, &it.name)) {
+                workers[at].busy = (workers[at].busy + seat.busy).min(1.0);
+            }
+        }
         let of_workers = self.connected_workers();
         let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
         let shortages = self.open_crews().filter_map(|crew| crew.steering.shortage().cloned());
@@ -108,7 +115,7 @@ impl Leader {
             format: version::FORMAT,
             coordinator: self.config.name.clone(),
             coordinator_usage: self.usage,
-            bottleneck: self.bottleneck(now, &workers),
+            bottleneck,
             workers,
             rebalances: of_default.rebalances,
             build: self.build_status(),
@@ -298,6 +305,7 @@ impl Leader {
         let queued =
             self.sealer.waited(now) > OVERLOADED_AFTER / 2 || crew.admission.standstill(now) > OVERLOADED_AFTER;
         let workers = workers.iter().filter(|worker| worker.teams.contains(&crew.id.to_string().into()));
+        let workers = workers.filter(|worker| worker.state != WorkerState::Down);
         Some(match crew.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
             Restraint::Memory(worker)
                 if crew.steering.roster.get(&worker).is_some_and(|it| it.vitals.is_cache_full) =>

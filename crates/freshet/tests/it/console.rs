@@ -49,3 +49,18 @@ async fn a_statement_runs_once_and_values_keep_their_digits_and_order() {
     let (_directory, cluster) = cluster(|layout| layout).await;
     browse("digits.cjs", [cluster.client().gateways()[0].authority().to_string()]);
 }
+
+#[tokio::test]
+async fn names_texts_plans_and_results_are_shown_as_they_are() {
+    let (_directory, cluster) = cluster(|layout| Layout { workers: 1, token: Some("sesame".into()), ..layout }).await;
+    browse("names.cjs", [cluster.client().gateways()[0].authority().to_string(), "sesame".into()]);
+}
+
+#[tokio::test]
+async fn a_fork_a_dead_pool_and_a_lost_coordinator_are_named() {
+    let (_directory, mut cluster) = cluster(|layout| Layout { workers: 1, coordinators: 1, ..layout }).await;
+    let aside = cluster.add_to_pool("side").unwrap();
+    cluster.settle().await.unwrap();
+    let [aside, worker, coordinator] = [&*aside, "w1", "c1"].map(|name| cluster.process_id(name).unwrap().to_string());
+    browse("outages.cjs", [cluster.client().gateways()[0].authority().to_string(), aside, worker, coordinator]);
+}

@@ -8,9 +8,9 @@ export class Refusal extends Error {
   }
 }
 
-/** It is kept for this tab only, and never put into an address. */
+/** It is kept for this tab only, and never put into an address. A header takes only bytes, so it is kept as those. */
 export function useToken(token) {
-  sessionStorage.setItem("token", token);
+  sessionStorage.setItem("token", String.fromCharCode(...new TextEncoder().encode(token)));
 }
 
 export async function request(path, options = {}) {
@@ -32,7 +32,11 @@ export async function runSql(body) {
 
 /** As JSON.parse, but a number that it would alter stays raw JSON. Rounded, two keys could become one. */
 export function parseRows(text) {
-  const keep = (_, value, { source }) => (typeof value === "number" && `${value}` !== source ? JSON.rawJSON(source) : value);
+  const keep = (_, value, context) => {
+    if (typeof value !== "number") return value;
+    if (!JSON.rawJSON) throw new Refusal(400, { message: "This browser would round some of the numbers. Use a newer one." });
+    return `${value}` === context.source ? value : JSON.rawJSON(context.source);
+  };
   return JSON.parse(text, /\d{16}|\d[.eE]|-0/.test(text) ? keep : undefined);
 }
 

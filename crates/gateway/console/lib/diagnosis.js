@@ -19,6 +19,16 @@ const TONES = {
 /** Of a cluster's state, a worker's, or the cause of a rebalance. */
 export const toneOf = (word) => Object.keys(TONES).find((tone) => TONES[tone].includes(word)) ?? "warn";
 
+/** From the best to the worst. */
+const STATES = ["healthy", "degraded", "overloaded", "rebalancing", "recovering", "starting", "unavailable"];
+const worstOf = (parts) => parts.reduce((worst, it) => (STATES.indexOf(it.state) > STATES.indexOf(worst.state) ? it : worst));
+
+/** The status's own state is only that of the default pool. */
+export const worstState = (status) => worstOf([status, ...status.pools]).state;
+
+/** If so, what the status says of workers and teams is the last that was heard. */
+export const lacksCoordinator = (status) => status.problems.includes(`gateway ${status.gateway} hears from no coordinator`);
+
 export const isBehind = (status) => status.lag_ms > LAG_MS_MAX;
 
 /** A source that has never been read to its end counts its lag from 1970. */
@@ -28,15 +38,19 @@ export const sourceLag = (ms) => (ms > 1e12 ? "still loading" : `${duration(ms)}
 export function diagnose(status) {
   const those = (state) => status.workers.filter((it) => it.state === state && it.vnodes > 0).map((it) => it.name);
   const [down, slow] = [those("down"), those("slow")];
+  const living = status.workers.filter((it) => it.state !== "down");
+  const dead = status.pools.map(({ name }) => name).filter((name) => !living.some((it) => it.pool === name));
   if (status.state === "starting") return "The cluster is starting. It needs a coordinator and a worker.";
-  if (status.state === "unavailable") return status.bottleneck ?? status.problems.at(-1) ?? "No worker is running.";
+  if (lacksCoordinator(status)) return "This gateway hears from no coordinator.";
+  if (dead.length > 0) return `No worker is running in the pool ${some(dead)}.`;
+  if (status.state === "unavailable") return status.bottleneck ?? status.problems.at(-1) ?? "No worker can compute.";
   if (down.length > 0) return `Lost ${some(down)}. The others take over from the last checkpoint.`;
   if (status.state === "recovering") return "The workers are replaying what came after the last checkpoint.";
   if (status.bottleneck) return `Ingestion is held back by ${status.bottleneck}.`;
   if (slow.length > 0) return `Everybody waits for ${some(slow)}, whose vnodes are being moved away.`;
   const [late] = status.sources.toSorted((a, b) => b.source_lag_ms - a.source_lag_ms);
   if (status.state === "degraded" && late) return `The source of ${late.table} is ${sourceLag(late.source_lag_ms)}.`;
-  if (!isBehind(status)) return null;
+  if (!isBehind(status)) return troubleApart(status);
 
   const [worst] = STAGES.toSorted((a, b) => status.timings[b.field] - status.timings[a.field]);
   const took = status.timings[worst.field];
@@ -45,4 +59,13 @@ export function diagnose(status) {
     return "The workers have not finished the epochs that are sealed.";
   if (status.computed_epoch > status.visible_epoch) return `Gateway ${status.gateway} has yet to collect the results.`;
   return "No new epoch is being sealed, or this gateway's clock is ahead of the coordinator's.";
+}
+
+/** In a pool or a fork, whose lag is not that of the status. */
+function troubleApart({ pools, forks }) {
+  const [worst, late] = [worstOf(pools), pools.find(isBehind)];
+  if (worst.state !== "healthy") return `The pool ${worst.name} is ${worst.state}.`;
+  if (late) return `The pool ${late.name} is ${duration(late.lag_ms)} behind.`;
+  const fork = forks.find(isBehind);
+  return fork ? `Costly views run apart, and are ${duration(fork.lag_ms)} behind: ${some(fork.views)}.` : null;
 }

@@ -7,7 +7,7 @@ import { Refusal, openSocket, request } from "./api.js";
 
 /** A larger view would freeze the tab. */
 const MESSAGE_CHARACTERS_MAX = 32 * 1024 * 1024;
-export const TOO_LARGE = { message: "This view is too large for a browser. Query it, with a LIMIT." };
+export const TOO_LARGE = { message: "This view was too large for a browser. Query it with a LIMIT, or reload to try again." };
 
 /** Hands each message's text to `take`, until the connection ends or `signal` says so. */
 export async function stream(path, signal, take) {
@@ -24,7 +24,15 @@ function overSocket(path, signal, take) {
     signal.addEventListener("abort", () => reject(signal.reason));
     socket.onclose = () => resolve(false);
     socket.onopen = () => (socket.onclose = () => resolve(true));
-    socket.onmessage = ({ data }) => (data.length > MESSAGE_CHARACTERS_MAX ? reject(new Refusal(413, TOO_LARGE)) : take(data));
+    socket.onmessage = ({ data }) => {
+      try {
+        if (data.length > MESSAGE_CHARACTERS_MAX) throw new Refusal(413, TOO_LARGE);
+        take(data);
+      } catch (error) {
+        // Later messages would build on this one.
+        reject(error);
+      }
+    };
   }).finally(() => socket.close());
 }
 

@@ -77,7 +77,7 @@ function pools({ pools, workers }) {
     ["name", "state", "when overloaded"].map((text) => h("th", text)),
     ["workers", "rows to compute", "behind"].map((text) => h("th.number", text)),
   );
-  return card("Pools", h("span.faint", "each follows the log at its own pace"), h("table", headings, pools.map(row)));
+  return card("Pools", h("span.faint", "each follows the log at its own pace"), h("div.scroll", h("table", headings, pools.map(row))));
 }
 
 function teams({ teams }) {
@@ -85,7 +85,7 @@ function teams({ teams }) {
     h(
       "tr",
       h("td", name),
-      h("td", reason),
+      h("td.prose", reason),
       h("td", h(`span.pill.${toneOf(state)}`, state)),
       [grouped(views), grouped(workers), load.toFixed(1)].map((text) => h("td.number", text)),
       h(lag_ms > LAG_MS_MAX ? "td.number.bad.toned" : "td.number", duration(lag_ms)),
@@ -95,7 +95,8 @@ function teams({ teams }) {
     ["name", "has", "state"].map((text) => h("th", text)),
     ["views", "workers", "busy workers", "behind"].map((text) => h("th.number", text)),
   );
-  return card("Teams", h("span.faint", "made by table or for a costly view, and given workers by load"), h("table", headings, teams.map(row)));
+  const note = h("span.faint", "made by table or for a costly view, and given workers by load");
+  return card("Teams", note, h("div.scroll", h("table", headings, teams.map(row))));
 }
 
 function twins({ pools, teams }) {
@@ -128,7 +129,7 @@ function slowEpochs({ slow_epochs }) {
     ...critical_path
       .filter((step) => step.duration_ms >= duration_ms / 20)
       .map((step) =>
-        h("tr", h("td", step.description), h("td.number.barred", bar(step.duration_ms / duration_ms, duration(step.duration_ms)))),
+        h("tr", h("td.prose", step.description), h("td.number.barred", bar(step.duration_ms / duration_ms, duration(step.duration_ms)))),
       ),
   ];
   const slowest = slow_epochs.toSorted((a, b) => b.duration_ms - a.duration_ms).slice(0, SLOW_EPOCHS_SHOWN);
@@ -162,7 +163,8 @@ function misses({ view_misses }, names) {
   return most.length > 0 && card("Views that miss the cache", aside, h("table", most.map(row)));
 }
 
-function rebalances({ rebalances }) {
+function rebalances(status) {
+  const all = [status, ...status.pools].flatMap((it) => it.rebalances).sort((a, b) => a.epoch - b.epoch);
   const row = ({ epoch, cause, worker, vnodes_moved, bytes_moved, duration_ms }) =>
     h(
       "tr",
@@ -173,6 +175,6 @@ function rebalances({ rebalances }) {
   return card(
     "Rebalances",
     h("span.faint", "newest first"),
-    h("table", rebalances.slice(-LIST_ROWS).reverse().map(row)),
+    h("table", all.slice(-LIST_ROWS).reverse().map(row)),
   );
 }

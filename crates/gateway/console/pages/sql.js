@@ -1,6 +1,6 @@
 // The SQL editor, beside the tables that there are to query.
 
-import { Refusal, runSql } from "../lib/api.js";
+import { Refusal, json, runSql } from "../lib/api.js";
 import { cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
 import { duration, grouped } from "../lib/format.js";
@@ -9,6 +9,7 @@ import { viewLink } from "./views.js";
 
 const RESULT_ROWS = 1000;
 const TABLES_SHOWN = 100;
+const CATALOG_WAIT_MS = 10_000;
 const FIRST_STEPS = `CREATE TABLE clicks (page TEXT, ms INT);
 
 CREATE MATERIALIZED VIEW by_page AS
@@ -18,7 +19,11 @@ INSERT INTO clicks VALUES ('/', 12), ('/pricing', 40), ('/', 9);
 
 SELECT * FROM by_page;`;
 
-export function sqlPage() {
+/** There is only one, so a statement that ends while another page is shown keeps its result. */
+let page = null;
+export const sqlPage = () => (page ??= editorPage());
+
+function editorPage() {
   const editor = h("textarea", { rows: 12, spellcheck: "false", "aria-label": "SQL" });
   // A statement may be done before the second click of a double click, or before a key that is held down repeats.
   const onclick = ({ detail: clicks }) => void (clicks <= 1 && run());
@@ -32,11 +37,12 @@ export function sqlPage() {
 
   async function run() {
     const body = editor.value.slice(editor.selectionStart, editor.selectionEnd).trim() || editor.value;
-    const began = performance.now();
+    const [began, before] = [performance.now(), cluster.catalog];
     button.disabled = true;
     patch(result, h("p.card.faint", "Running…"));
     try {
-      patch(result, answer(await runSql(body), body, performance.now() - began));
+      const [reply, ms] = [await runSql(body), performance.now() - began];
+      patch(result, answer(reply, body, ms, await createdView(body, before)));
     } catch (error) {
       const hint =
         error instanceof Refusal ? error.hint : "There was no answer, so it may or may not have been applied.";
@@ -61,12 +67,21 @@ export function sqlPage() {
   return { element: h("div.browser", schema, h("div.stack", form, result)), draw };
 }
 
-function answer(reply, sql, ms) {
+/** The whole name of the newest view that this SQL has made, if any. */
+async function createdView(sql, before) {
+  if (!/\bcreate\b/i.test(sql)) return;
+  const { views } = await json("v1/catalog", { signal: AbortSignal.timeout(CATALOG_WAIT_MS) }).catch(() => before);
+  const [known, text] = [new Set(before.views.map(({ name }) => name)), sql.toLowerCase()];
+  const isNew = ({ name, materialized }) => materialized && !known.has(name) && text.includes(name.split(".").at(-1).toLowerCase());
+  return views.filter(isNew).sort((a, b) => a.id - b.id).at(-1)?.name;
+}
+
+function answer(reply, sql, ms, created) {
   const when = h("span.faint", `epoch ${grouped(reply.epoch)}, ${duration(ms)}`);
-  const created = [...sql.matchAll(/create\s+materialized\s+view\s+(?:if\s+not\s+exists\s+)?(\w+)/gi)].at(-1)?.[1];
-  const watch = created && h("p", h("a", { href: viewLink(created.toLowerCase()) }, `Watch ${created} change`));
+  const watch = created && h("p", h("a", { href: viewLink(created) }, `Watch ${created} change`));
   const late = reply.late_rows && `${grouped(reply.late_rows)} of the rows were behind the watermark, and are only in the table of late rows.`;
-  const remarks = [late, ...(reply.notices ?? [])].filter(Boolean).map((remark) => h("p", remark));
+  const setting = /(^|;)\s*set\s/i.test(sql.replace(/--.*/g, "")) && "A SET holds only for the statements that are run together with it.";
+  const remarks = [late, setting, ...(reply.notices ?? [])].filter(Boolean).map((remark) => h("p", remark));
   if (reply.columns.length === 0) return card("Done", when, ...remarks, watch);
   const kind = reply.columns[0].name === "QUERY PLAN" ? "text" : "";
   const rows = h(`div.scroll.tall.${kind}`, table(reply, { limit: RESULT_ROWS }));

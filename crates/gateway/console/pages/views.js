@@ -87,7 +87,14 @@ function liveView(name, signal) {
   const totals = chart(compact);
   const trend = card(title, null, totals.element);
   const [notice, state] = [h("div"), h("div", { id: "state" })];
-  const live = new LiveViews([name], signal, changed);
+  const plan = planCard(name);
+  // The parameter `views` is a list, so it can't carry a name with a comma.
+  const [names, queries] = name.includes(",") ? [[], { [name]: `TABLE ${quoted(name)}` }] : [[name], {}];
+  const live = new LiveViews(names, signal, changed, queries);
+  // The view that last had the name. A subscription follows it through a rename.
+  let id = null;
+  const named = () => cluster.catalog.views.find((it) => it.materialized && it.name === name);
+  const followed = () => named() ?? cluster.catalog.views.find((it) => it.id === id);
   let [order, points, columns] = [null, [], null];
 
   function changed() {
@@ -113,30 +120,38 @@ function liveView(name, signal) {
 
   function drawState() {
     patch(badge, stopOf(name) ? h("span.pill.bad", "stopped") : live.badge());
-    patch(notice, advice(name, live) ?? live.failure(name));
+    const present = followed()?.name ?? name;
+    const renamed = present !== name && h("p.warn.toned", "This view has been renamed to ", h("a", { href: viewLink(present) }, present), ".");
+    patch(notice, renamed, advice(present, live) ?? live.failure(name));
     [rows, trend].forEach((part) => part.classList.toggle("stale", !live.isFresh || live.errors.has(name) || Boolean(stopOf(name))));
   }
 
   function draw() {
     drawState();
-    const view = cluster.catalog.views.find((it) => it.name === name);
+    const view = followed();
+    id = view?.id ?? id;
+    plan.draw(named());
     patch(sql, view?.sql);
     patch(state, view?.state && stateBound(view.state));
     totals.draw(points);
   }
-  return { element: h("div.stack", { id: "view" }, card(name, badge, sql, notice), trend, card("Rows", count, rows), card("State", null, state), planCard(name)), draw };
+  return { element: h("div.stack", { id: "view" }, card(name, badge, sql, notice), trend, card("Rows", count, rows), card("State", null, state), plan.element), draw };
 }
 
 /** The view's operators with their rows, CPU time and state. It is fetched on request, since every worker has to answer. */
 function planCard(name) {
   const plan = h("pre.scroll", { id: "plan" });
+  let definition;
   async function analyze() {
-    try {
-      const body = `EXPLAIN ANALYZE MATERIALIZED VIEW ${quoted(name)}`;
-      patch(plan, (await runSql(body)).rows.join("\n"));
-    } catch (error) {
-      patch(plan, error.message);
-    }
+    const asked = definition;
+    const reply = runSql(`EXPLAIN ANALYZE MATERIALIZED VIEW ${quoted(name)}`);
+    const text = await reply.then(({ rows }) => rows.join("\n"), (error) => error.message);
+    if (!asked || asked === definition) patch(plan, text);
   }
-  return card("Plan", h("button", { onclick: analyze }, "Analyze"), plan);
+  function draw(view) {
+    const present = view && `${view.id} ${view.sql}`;
+    if (definition && definition !== present) patch(plan);
+    definition = present;
+  }
+  return { element: card("Plan", h("button", { onclick: analyze }, "Analyze"), plan), draw };
 }

@@ -2,14 +2,14 @@
 
 import { useToken } from "../lib/api.js";
 import { cluster } from "../lib/cluster.js";
-import { diagnose, isBehind, toneOf } from "../lib/diagnosis.js";
+import { diagnose, isBehind, toneOf, worstState } from "../lib/diagnosis.js";
 import { h, patch } from "../lib/dom.js";
 import { duration, grouped } from "../lib/format.js";
 
 export function drawHeader(current) {
   const { status, error, demo } = cluster;
   const link = (page, text) => h("a", { href: `#/${page}`, "aria-current": page === current && "page" }, text);
-  const state = error ? "disconnected" : (status?.state ?? "connecting");
+  const state = error ? "disconnected" : status ? worstState(status) : "connecting";
   patch(
     document.querySelector("header"),
     h("span.brand", h("img", { src: "console/icon.svg", width: 24, alt: "" }), "Freshet"),
@@ -18,6 +18,11 @@ export function drawHeader(current) {
     h(`span.pill.${toneOf(state)}`, { id: "state" }, state),
   );
   patch(document.querySelector("#banner"), banner());
+}
+
+export function drawFault(error) {
+  document.querySelector("#state")?.replaceWith(h("span.pill.bad", { id: "state" }, "unknown"));
+  patch(document.querySelector("#banner"), h("p.bad", h("b", "This page can't be drawn, so what you see is old."), error.message));
 }
 
 function banner() {
@@ -30,6 +35,7 @@ function banner() {
   if (status && isBehind(status)) {
     return h("p.warn", h("b", `Results are ${duration(status.lag_ms)} behind.`), diagnose(status));
   }
+  if (status && worstState(status) === "unavailable") return h("p.bad", diagnose(status));
 }
 
 function tokenForm(refusal) {

@@ -26,12 +26,15 @@ export function table({ columns, key, rows }, { limit, order = null, reorder = n
   };
   const cell = (value, at, row) => {
     if (value === null) return h(`td.faint.${kinds[at]}`, "NULL");
-    if (at === measure) return h("td", bar(size(row) / greatest, textOf(value).replace(/\d+/, (digits) => grouped(BigInt(digits)))));
-    return h(`td.${kinds[at]}`, textOf(value));
+    if (at === measure) return h("td", bar(size(row) / greatest, withCommas(textOf(value))));
+    return h(`td.${kinds[at]}`, h("div.value", textOf(value)));
   };
   const body = shown.map((row) => h("tr", row.map(cell)));
   return h("table", h("thead", h("tr", columns.map(heading))), h("tbody", body));
 }
+
+/** Four digits may be a year, and get none. */
+const withCommas = (number) => number.replace(/(?<=^-?)\d{5,}/, (digits) => grouped(BigInt(digits)));
 
 export const howMany = (count, limit) =>
   count > limit ? `${grouped(limit)} of ${grouped(count)} rows` : `${grouped(count)} row${count === 1 ? "" : "s"}`;

@@ -2,7 +2,7 @@
 
 import { json } from "../lib/api.js";
 import { cluster } from "../lib/cluster.js";
-import { toneOf } from "../lib/diagnosis.js";
+import { lacksCoordinator, toneOf } from "../lib/diagnosis.js";
 import { bar, card, h, patch } from "../lib/dom.js";
 import { byName, bytes, percent } from "../lib/format.js";
 import { colourOf } from "./vnodes.js";
@@ -45,13 +45,14 @@ export function workers({ point, brief = false }) {
   function row(worker) {
     const { name, pool, teams, state, busy, vnodes, state_bytes, resident_bytes, disk_bytes, stored_bytes, usage } = worker;
     const [isUp, place] = [state !== "down", teams.join(", ") || pool];
+    const known = lacksCoordinator(cluster.status) ? "unknown" : state;
     const sizes = [String(vnodes), ...[state_bytes, resident_bytes, disk_bytes, stored_bytes, usage.memory_bytes].map(bytes)];
     // Not on the whole row: a pointer that rests on a button would dim the map just when there is a move to watch.
     const pointing = { onpointerenter: () => point(name), onpointerleave: () => point(null) };
     return h(
       "tr",
       h("td", pointing, h("span.swatch", { style: `background: ${colourOf(name)}` }), name, place !== "default" && h("span.faint", ` in ${place}`)),
-      h("td", holdsBack(worker) ? h("span.pill.bad", "holds back") : h(`span.pill.${toneOf(state)}`, state)),
+      h("td", holdsBack(worker) ? h("span.pill.bad", "holds back") : h(`span.pill.${toneOf(known)}`, known)),
       h(brief ? "td" : "td.barred", isUp && bar(busy, percent(busy), busy > BUSY_SHARE ? "bad" : "")),
       !brief && sizes.map((text) => h("td.number", isUp && text)),
       cluster.demo && buttons(worker),
@@ -63,6 +64,7 @@ export function workers({ point, brief = false }) {
     const areMany = all.length > FEW;
     const found = areMany ? all.filter(({ name }) => name.includes(search.value)) : all;
     if (areMany) found.sort((a, b) => urgency(b) - urgency(a));
+    body.classList.toggle("stale", lacksCoordinator(cluster.status));
     search.hidden = !areMany;
     const headings = h(
       "tr",

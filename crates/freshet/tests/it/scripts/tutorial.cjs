@@ -44,7 +44,7 @@ async function tenTabsStayLive(first) {
   const tabs = [first];
   while (tabs.length < 10) {
     tabs.push(await first.context().newPage());
-    await tabs.at(-1).goto(process.argv[2]);
+    await tabs.at(-1).goto(`${process.argv[2]}?from=mail`);
     await says(tabs.at(-1), "Live");
   }
   sql("UPDATE shipments SET minutes_late = 2 WHERE id = 1");
