@@ -7,6 +7,7 @@ use freshet_store::{Store, StoreError};
 use serde::de::DeserializeOwned;
 use {freshet_format2 as format2, freshet_format3 as format3};
 
+use crate::repeats::Repeats;
 use crate::tree::Tree;
 use crate::{ImportError, convert, from_format_2};
 
@@ -43,19 +44,30 @@ impl OldBlock<'_> {
             .map_err(|why| StoreError::unreadable(self.store.stored_name(self.extent.object), why))
     }
 
-    /// As [`OldBlock::catalog`], for the one that is in effect. Only that one is ever refused.
+    /// The catalog that is in effect. Only that one is ever refused.
     pub fn newest_catalog(&self) -> Result<Catalog> {
-        if self.format == Earlier::Two {
-            from_format_2::admit(&self.decode(self.bytes)?)?;
-        }
-        self.catalog()
-    }
-
-    pub fn catalog(&self) -> Result<Catalog> {
         match self.format {
-            Earlier::Two => from_format_2::catalog(&self.decode(self.bytes)?),
+            Earlier::Two => {
+                let old = self.decode(self.bytes)?;
+                from_format_2::admit(&old)?;
+                from_format_2::catalog(&old)
+            }
             Earlier::Three => convert::catalog(&self.joined_sections()?),
         }
+    }
+
+    /// Any other catalog. Its plans are not examined, since only those of the `newest` will get new rows.
+    pub fn earlier_catalog(&self, newest: &Catalog, repeats: &mut Repeats) -> Result<Catalog> {
+        let mut catalog = match self.format {
+            Earlier::Two => from_format_2::keep_meanings(repeats.reshape_format_2(self.decode(self.bytes)?)?),
+            Earlier::Three => repeats.reshape_format_3(self.joined_sections()?)?,
+        };
+        catalog.outdated.clone_from(&newest.outdated);
+        for (id, table) in &newest.tables {
+            let finite_for = &table.alterations.finite_for;
+            catalog.tables.entry(*id).and_modify(|earlier| earlier.alterations.finite_for.clone_from(finite_for));
+        }
+        Ok(catalog)
     }
 
     /// Format 3 stores the views' queries and the teams' plans apart from the rest of a catalog.

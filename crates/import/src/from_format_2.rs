@@ -31,6 +31,13 @@ pub fn admit(newest: &old::catalog::Catalog) -> Result<()> {
 }
 
 pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
+    let mut catalog = keep_meanings(reshape_catalog(old)?);
+    crate::finite_times::require(&mut catalog);
+    convert::complete_catalog(catalog)
+}
+
+/// Gives a catalog the fields of the live types.
+pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("Table", |table| table.add("timestamp_unit", NONE))?;
     tree.edit("Table", |table| table.add("constraints", new::Constraints::default()))?;
@@ -114,13 +121,16 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
         let version = Tree::of(version).into_type()?;
         catalog.replan = Some(new::Replan { version, earlier_strategy: catalog.strategy });
     }
-    let mut catalog = convert::reshape_catalog(&catalog)?;
+    convert::reshape_catalog(&catalog)
+}
+
+/// Rewrites the rights, policies and queries that would mean something else today.
+pub fn keep_meanings(mut catalog: Catalog) -> Catalog {
     enable_row_security(&mut catalog);
     confine_rights(&mut catalog);
     let staged = catalog.pending.iter_mut().flat_map(|request| &mut request.statements);
     catalog.views.values_mut().map(|view| &mut view.sql).chain(staged).for_each(freshet_sql::quote_asof);
-    crate::finite_times::require(&mut catalog);
-    convert::complete_catalog(catalog)
+    catalog
 }
 
 /// In format 2, a relation was protected exactly while it had a policy. The names that it has given up get row security

@@ -16,6 +16,7 @@ mod finite_times;
 mod from_format_2;
 mod outdated;
 mod read;
+mod repeats;
 mod rewrite;
 #[cfg(test)]
 mod samples;
@@ -28,7 +29,7 @@ use freshet_protocol::Timestamp;
 use freshet_store::{Found, OpenError, StoreError};
 
 use earlier::Earlier;
-use rewrite::rewrite;
+use rewrite::{Purpose, rewrite};
 pub use upgrade::Upgrade;
 
 /// Why a store has not been imported.
@@ -61,8 +62,14 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Imp
             let store = &found.store;
             let import = async {
                 match Earlier::of(format) {
-                    Earlier::Two => rewrite::<freshet_format2::log::Ledger>(store, read::ledger(store).await?).await,
-                    Earlier::Three => rewrite::<freshet_format3::log::Ledger>(store, read::ledger(store).await?).await,
+                    Earlier::Two => {
+                        rewrite::<freshet_format2::log::Ledger>(store, read::ledger(store).await?, Purpose::Restore)
+                            .await
+                    }
+                    Earlier::Three => {
+                        rewrite::<freshet_format3::log::Ledger>(store, read::ledger(store).await?, Purpose::Restore)
+                            .await
+                    }
                 }
             };
             let imported = unless_failing(&[&found], import).await?;

@@ -67,7 +67,10 @@ fn has_join_with_watermarks(catalog: &Catalog, plan: &Plan) -> bool {
                 && join.condition.is_some()
                 && plan.inputs.iter().all(|it| may_have_watermark(catalog, it))
         }
-        Op::View(id) => catalog.views[id].materialized.iter().any(|it| has_join_with_watermarks(catalog, &it.plan)),
+        Op::View(id) => {
+            let view = catalog.views.get(id).and_then(|view| view.materialized.as_ref());
+            view.is_some_and(|it| has_join_with_watermarks(catalog, &it.plan))
+        }
         _ => false,
     };
     has_own || plan.inputs.iter().any(|input| has_join_with_watermarks(catalog, input))

@@ -10,9 +10,10 @@ use freshet_store::{Block, Store};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 
-use crate::copies::{Marks, note_copies};
+use crate::copies::note_copies;
 use crate::earlier::{OldBlock, OldLedger};
 use crate::read::READS_MAX;
+use crate::repeats::Repeats;
 use crate::topics::note_topics;
 use crate::tree::Tree;
 use crate::{ImportError, convert};
@@ -23,7 +24,14 @@ const OBJECT_BYTES: u64 = 4 << 20;
 /// Plans nest up to 1,000 deep, and a conversion takes several frames for each level.
 const STACK_BYTES: usize = 256 << 20;
 
-pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, ImportError> {
+#[derive(PartialEq)]
+pub enum Purpose {
+    Upgrade,
+    /// The store may be a backup, whose ledger names checkpoints within an epoch. Those were not copied, and no restore uses them.
+    Restore,
+}
+
+pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> Result<Imported, ImportError> {
     let (format, end) = (L::FORMAT, old.end());
     let newest = match end.catalog {
         Some(extent) => {
@@ -33,6 +41,9 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
         None => Default::default(),
     };
     let mut ledger = convert::ledger(&old.into_format_3(&newest)?)?;
+    if purpose == Purpose::Restore {
+        ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
+    }
     note_topics(&mut ledger.producers);
     let (mut ledger, marks) = (Tree::of(&ledger), ledger.producers);
     let mut extents = BTreeSet::<Extent>::new();
@@ -45,7 +56,20 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
     let rewritten = Store::over(Arc::new(InMemory::new()), rand::random());
     let (mut places, mut objects) = (BTreeMap::new(), Vec::<freshet_store::Object>::new());
 
-    let mut censuses = BTreeMap::new();
+    let (mut censuses, mut repeats) = (BTreeMap::new(), Repeats::default());
+    let mut convert_block = |old: &OldBlock| {
+        Ok::<_, ImportError>(match old.extent.object.kind {
+            Kind::Catalog => {
+                let is_newest = Some(old.extent) == end.catalog;
+                let catalog = if is_newest { newest.clone() } else { old.earlier_catalog(&newest, &mut repeats)? };
+                Block::pack(&note_copies(catalog, &marks).encode())
+            }
+            Kind::History => Block::of(&old.page()?),
+            // A ledger refers to state only through indexes.
+            Kind::State => Block::of(&old.index()?),
+            Kind::Segment => unreachable!("batches are kept as they are"),
+        })
+    };
 
     let stale = extents.into_iter().filter(|extent| extent.object.kind != Kind::Segment);
     let read = |extent| store.read_one(extent).map_ok(move |block| (extent, block));
@@ -55,7 +79,7 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
         if extent.object.kind == Kind::History {
             censuses.insert(extent, Census::of(&old.page()?));
         }
-        let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(&old, &marks))?);
+        let (kind, block) = (extent.object.kind, on_deep_stack(|| convert_block(&old))?);
         if objects.last().is_none_or(|object| object.key().kind != kind || object.size() >= OBJECT_BYTES) {
             objects.push(rewritten.object(kind, born));
         }
@@ -72,16 +96,6 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L) -> Result<Imported, Im
         rules.outlasting = newest.outlasting_views(&rules.name);
     }
     Ok(Imported { ledger, rewritten, rewritten_keys })
-}
-
-fn convert_block(old: &OldBlock, marks: &Marks) -> Result<Block, ImportError> {
-    Ok(match old.extent.object.kind {
-        Kind::Catalog => Block::pack(&note_copies(old.catalog()?, marks).encode()),
-        Kind::History => Block::of(&old.page()?),
-        // A ledger refers to state only through indexes.
-        Kind::State => Block::of(&old.index()?),
-        Kind::Segment => unreachable!("batches are kept as they are"),
-    })
 }
 
 fn on_deep_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {

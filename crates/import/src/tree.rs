@@ -106,26 +106,24 @@ fn name_of(value: &Value) -> Option<&str> {
 }
 
 fn visit(value: &mut Value, change: &mut impl FnMut(&mut Value) -> Result) -> Result {
-    let children: Vec<&mut Value> = match value {
-        Value::Seq(values) | Value::Tuple(values) => values.iter_mut().collect(),
-        Value::Map(entries) => entries.iter_mut().flat_map(|(key, value)| [key, value]).collect(),
-        Value::Option(Some(value)) => vec![value],
-        Value::Struct(found) => values_of(&mut found.data),
-        Value::Enum(found) => values_of(&mut found.data),
+    let mut each = |child: &mut Value| visit(child, change);
+    match value {
+        Value::Seq(values) | Value::Tuple(values) => values.iter_mut().try_for_each(each)?,
+        Value::Map(entries) => entries.iter_mut().flat_map(|(key, value)| [key, value]).try_for_each(each)?,
+        Value::Option(Some(value)) => each(value)?,
+        Value::Struct(found) => each_value(&mut found.data, each)?,
+        Value::Enum(found) => each_value(&mut found.data, each)?,
         _ => return Ok(()),
-    };
-    for child in children {
-        visit(child, change)?;
     }
     change(value)
 }
 
-fn values_of<'a>(data: &'a mut Data<'static>) -> Vec<&'a mut Value> {
+fn each_value(data: &mut Data<'static>, mut each: impl FnMut(&mut Value) -> Result) -> Result {
     match data {
-        Data::Unit => Vec::new(),
-        Data::NewType { value } => vec![value],
-        Data::Tuple { values } => values.iter_mut().collect(),
-        Data::Struct { fields } => fields.iter_mut().map(|(_, value)| value).collect(),
+        Data::Unit => Ok(()),
+        Data::NewType { value } => each(value),
+        Data::Tuple { values } => values.iter_mut().try_for_each(each),
+        Data::Struct { fields } => fields.iter_mut().map(|(_, value)| value).try_for_each(each),
     }
 }
 

@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use crate::ImportError;
 use crate::earlier::Earlier;
 use crate::read::{self, entry_path, ledger_to_continue};
-use crate::rewrite::rewrite;
+use crate::rewrite::{Purpose, rewrite};
 
 /// Unless it rests, a leader writes an entry once a second, and a standby takes over from a silent one in less than this.
 const QUIET_TIME: Duration = Duration::from_secs(3);
@@ -70,9 +70,13 @@ impl Upgrade {
                 return Err(ImportError::Running(location.to_owned()));
             }
             match format {
-                Earlier::Two => rewrite::<freshet_format2::log::Ledger>(store, ledger_to_continue(store).await?).await,
+                Earlier::Two => {
+                    rewrite::<freshet_format2::log::Ledger>(store, ledger_to_continue(store).await?, Purpose::Upgrade)
+                        .await
+                }
                 Earlier::Three => {
-                    rewrite::<freshet_format3::log::Ledger>(store, ledger_to_continue(store).await?).await
+                    rewrite::<freshet_format3::log::Ledger>(store, ledger_to_continue(store).await?, Purpose::Upgrade)
+                        .await
                 }
             }
         };

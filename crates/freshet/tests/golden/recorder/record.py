@@ -6,11 +6,12 @@ from pathlib import Path
 
 import depot
 import harbor
+import midway
 import sources
 import unfinished
 from recording import Recording
 
-STORES = {"depot": depot.record, "harbor": harbor.record, "sources": sources.record, "unfinished": unfinished.record}
+STORES = {store.__name__: store.record for store in (depot, harbor, midway, sources, unfinished)}
 
 
 def main(binary: str, prefix: str, *names: str) -> None:

@@ -149,6 +149,27 @@ async fn format_3_goes_on_from_a_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn old_backup_of_large_epoch_cannot_be_restored() {
+    let it = Killed::copy(3, "midway");
+    fs::remove_dir_all(it.store()).unwrap();
+    succeeds(&mut it.freshet("restore --from backup --store store"));
+    it.goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_3_goes_on_from_within_an_epoch_and_its_next_backup_names_only_what_it_has() {
+    let it = Killed::upgraded(3, "midway");
+    succeeds(&mut it.freshet("backup --store store --to next"));
+    for (folder, has_partial) in [("store", true), ("next", false)] {
+        let store = freshet_store::Found::at(it.0.path().join(folder).to_str().unwrap()).await.unwrap().store;
+        let newest = format!("snapshots/{}", store.list("snapshots").await.pop().unwrap());
+        let ledger: freshet_coordinator::Ledger = store.get(&newest).await.unwrap().unwrap();
+        assert_eq!(ledger.replicas.0.values().any(|replica| replica.partial.is_some()), has_partial);
+    }
+    it.goes_on(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_operator_goes_on_after_an_upgrade_with_its_expired_rows_pools_stops_and_access_rules() {
     let it = Killed::original(2, "harbor");
     let before = it.files();
