@@ -8,10 +8,11 @@
 //!   cluster on one machine can be wrong for a while. Such a jump is a [leap](freshet_protocol::Leap), which ages no row.
 //! - A leader that has not watched its predecessor can't know how long the cluster was down. It seals nothing until other clocks have told it.
 //!   A gateway that has outlived that predecessor does know, and is believed before any wall clock.
+//! - If its own clock fits the log, it goes on meanwhile. That clock may have stood still, so the others can yet outvote it.
 //! - Those clocks may all be wrong, and so may a time that an earlier leader told but never sealed. So whatever a leader adds
 //!   to the log's time without having watched it pass is a leap too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::gateway::Times;
@@ -25,7 +26,7 @@ const RATE_MIN: f64 = 0.9;
 const LEAP_WAIT_MAX: Duration = Duration::from_secs(300);
 /// After the first other node has spoken, a new leader waits this long for a gateway and most of the workers.
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
-/// And this long for a third clock, if the only two do not agree. It then takes the earlier.
+/// And this long for a third clock, if the only two do not agree. It then goes by the earlier until a third comes.
 const TIE_WAIT: Duration = Duration::from_secs(10);
 /// A silent node's clock may have been set since, so it no longer counts after this long.
 const READING_AGE_MAX: Duration = Duration::from_secs(10);
@@ -55,15 +56,20 @@ struct NodeClock {
 pub struct Timekeeper {
     /// The cluster's time. Until it is settled, this is only a lower bound.
     cluster: Reading,
+    /// Whether a witness or a vote has said how long the cluster was down.
     is_settled: bool,
+    /// Whether a time has been given out, as it may be before it is settled.
+    has_begun: bool,
+    /// Whether none is given out at present.
+    is_held: bool,
+    /// The gateways that came without the cluster's time. What they have kept since is this leader's own word.
+    newcomers: BTreeSet<Name>,
     /// By the nodes' names, so that one which connects again does not count twice. The leader's own has none.
     clocks: BTreeMap<Option<Name>, NodeClock>,
     first_heard: Option<Instant>,
     has_heard_gateway: bool,
     /// The latest of the cluster's times that gateways have told since the last [`Timekeeper::advance`].
     witnessed: Option<Reading>,
-    /// What most clocks showed then.
-    calendar: Option<Reading>,
     /// Since when the clocks have called for a leap.
     leap_due_since: Option<Instant>,
     /// The leaps that no epoch has recorded yet.
@@ -76,11 +82,13 @@ impl Timekeeper {
         Timekeeper {
             cluster: Reading { time: sealed, at: now },
             is_settled: false,
+            has_begun: false,
+            is_held: true,
+            newcomers: BTreeSet::new(),
             clocks: BTreeMap::new(),
             first_heard: None,
             has_heard_gateway: false,
             witnessed: None,
-            calendar: None,
             leap_due_since: None,
             unrecorded_leap: Duration::ZERO,
         }
@@ -109,26 +117,52 @@ impl Timekeeper {
     pub fn hear_gateway(&mut self, now: Instant, name: &Name, clock: Timestamp, kept: Option<Timestamp>) {
         self.hear(now, Some(name), clock);
         self.has_heard_gateway = true;
+        if !self.is_settled {
+            self.newcomers.extend(kept.is_none().then(|| name.clone()));
+            self.is_held |= self.is_disputed(now);
+        }
+        let kept = kept.filter(|_| self.is_settled || !self.newcomers.contains(name));
         self.witnessed = kept.max(self.witnessed.map(|it| it.project(now))).map(|time| Reading { time, at: now });
     }
 
     /// The times as of the last [`Timekeeper::advance`], and what has passed since.
     pub fn times(&self, now: Instant) -> Option<Times> {
-        let calendar = self.calendar.filter(|_| self.is_settled)?.project(now);
+        let calendar = self.calendar(now).filter(|_| !self.is_held)?;
         Some(Times { cluster: self.cluster.project(now), calendar })
+    }
+
+    /// What most clocks show. If they are evenly split, the cluster's time decides. Where that can't, the later is taken,
+    /// since the earlier might make expired tokens valid again.
+    fn calendar(&self, now: Instant) -> Option<Timestamp> {
+        let own = self.clocks.get(&None)?.reading.project(now);
+        let mut times = self.shown(now);
+        let middles = [(times.len() - 1) / 2, times.len() / 2];
+        let [earlier, later] = middles.map(|middle| *times.select_nth_unstable(middle).1);
+        let is_backed = earlier.agrees_with(later) || self.is_settled && earlier.agrees_with(self.cluster.project(now));
+        let median = if is_backed { earlier } else { later };
+        Some(if own.agrees_with(median) { own } else { median })
+    }
+
+    fn shown(&self, now: Instant) -> Vec<Timestamp> {
+        self.clocks.values().map(|clock| clock.reading.project(now)).collect()
+    }
+
+    /// Whether some clock says that more time has passed, while there is a gateway that would stamp rows with too early a one.
+    fn is_disputed(&self, now: Instant) -> bool {
+        let steady = self.cluster.project(now);
+        self.has_heard_gateway && self.shown(now).iter().any(|time| *time > steady && !time.agrees_with(steady))
     }
 
     /// The cluster's time, unless it is not known yet. The leader's own clock must have been heard.
     /// `workers` is how many the log says that the cluster has.
     pub fn advance(&mut self, now: Instant, workers: usize) -> Option<Timestamp> {
         self.clocks.retain(|node, clock| node.is_none() || now - clock.reading.at < READING_AGE_MAX);
-        let mut times: Vec<Timestamp> = self.clocks.values().map(|clock| clock.reading.project(now)).collect();
+        let mut times = self.shown(now);
         // Of two middle ones it takes the earlier, since being behind can be mended.
         let middle = (times.len() - 1) / 2;
         let median = *times.select_nth_unstable(middle).1;
         let own = self.clocks[&None].reading.project(now);
         let wanted = if own.agrees_with(median) { own } else { median };
-        self.calendar = Some(Reading { time: wanted, at: now });
         if let Some(kept) = self.witnessed.take().map(|it| it.project(now)) {
             // A standby that was paused has taken an old epoch for a new one.
             let inherited = self.cluster.project(now);
@@ -141,11 +175,15 @@ impl Timekeeper {
         let slowest = self.cluster.time + (now - self.cluster.at).mul_f64(RATE_MIN);
 
         let leap_due_since = self.leap_due_since.take().unwrap_or(now);
-        let time = if !self.is_settled {
-            if !own.agrees_with(steady) && !self.has_heard_enough(now, &times, median, workers) {
-                return None;
-            }
-            self.is_settled = true;
+        let has_guess = self.has_begun || own.agrees_with(steady);
+        // A guess is not given up before a gateway has spoken, which may be a witness.
+        let has_votes = self.has_heard_enough(now, &times, median, workers) && (self.has_heard_gateway || !has_guess);
+        let is_tied = times.len() >= 2 && self.waited(now) >= TIE_WAIT;
+        self.is_held = !(self.is_settled || has_votes || is_tied || has_guess && !self.is_disputed(now));
+        let time = if self.is_held {
+            return None;
+        } else if !self.is_settled && (has_votes || !has_guess) {
+            self.is_settled = has_votes;
             self.note_gap(self.cluster.time, wanted);
             wanted.max(self.cluster.time)
         } else if wanted.agrees_with(steady) {
@@ -154,6 +192,8 @@ impl Timekeeper {
             steady
         } else if wanted < steady {
             slowest
+        } else if times.len() < 2 {
+            steady
         } else if now - leap_due_since < wanted.since(steady).min(LEAP_WAIT_MAX) {
             self.leap_due_since = Some(leap_due_since);
             steady
@@ -161,7 +201,7 @@ impl Timekeeper {
             self.unrecorded_leap += wanted.since(steady);
             wanted
         };
-        self.cluster = Reading { time, at: now };
+        (self.cluster, self.has_begun) = (Reading { time, at: now }, true);
         for clock in self.clocks.values_mut() {
             let is_wrong = !clock.reading.project(now).agrees_with(time);
             clock.wrong_since = is_wrong.then(|| clock.wrong_since.unwrap_or(now));
@@ -169,11 +209,14 @@ impl Timekeeper {
         Some(time)
     }
 
+    fn waited(&self, now: Instant) -> Duration {
+        self.first_heard.map_or(Duration::ZERO, |first| now - first)
+    }
+
     fn has_heard_enough(&self, now: Instant, times: &[Timestamp], median: Timestamp, workers: usize) -> bool {
-        let waited = self.first_heard.map_or(Duration::ZERO, |first| now - first);
         let is_confirmed = times.iter().filter(|time| time.agrees_with(median)).count() >= 2;
         let has_quorum = self.has_heard_gateway && times.len() - 1 > workers / 2;
-        is_confirmed && has_quorum || (is_confirmed || times.len() >= 3) && waited >= QUORUM_WAIT || waited >= TIE_WAIT
+        is_confirmed && has_quorum || (is_confirmed || times.len() >= 3) && self.waited(now) >= QUORUM_WAIT
     }
 
     /// What an operator should know of the clocks.
@@ -193,6 +236,8 @@ impl Timekeeper {
         let named = wrong.iter().take(NAMES_MAX).map(describe).reduce(|all, next| format!("{all}, {next}"))?;
         let consequence = if self.leap_due_since.is_some() {
             format!("Unless a clock is set back, now() follows within {} s", LEAP_WAIT_MAX.as_secs())
+        } else if self.clocks.len() == 1 && self.calendar(now)? > time {
+            "now() follows no jump that only one clock has made".to_owned()
         } else if wrong.len() == self.clocks.len() {
             "now() never goes back, so it passes slowly until the clocks have caught up".to_owned()
         } else {
@@ -238,7 +283,10 @@ mod tests {
                     let name: Option<Name> = (node > 0).then(|| format!("n{node}").into());
                     let clock = Timestamp(truth.0 + error * 1_000_000);
                     match &name {
-                        Some(gateway) if node == 1 => self.keeper.hear_gateway(now, gateway, clock, None),
+                        Some(gateway) if node == 1 => {
+                            let told = self.keeper.times(now).filter(|_| self.keeper.has_heard_gateway);
+                            self.keeper.hear_gateway(now, gateway, clock, told.map(|it| it.cluster));
+                        }
                         _ => self.keeper.hear(now, name.as_ref(), clock),
                     }
                 }
@@ -253,6 +301,12 @@ mod tests {
         fn hear_gateway(&mut self, error: i64) {
             let [clock, kept] = [START + error, START].map(|seconds| Timestamp(seconds * 1_000_000));
             self.keeper.hear_gateway(self.began, &"n3".into(), clock, Some(kept));
+        }
+
+        /// How many seconds the time by which tokens expire is ahead.
+        fn calendar(&self) -> i64 {
+            let times = self.keeper.times(self.began + self.elapsed).unwrap();
+            (times.calendar - self.elapsed).0 / 1_000_000 - START
         }
 
         fn problem(&self) -> String {
@@ -352,5 +406,58 @@ mod tests {
         assert_eq!(cluster.run(100, &[0; 3]), Some(50));
         assert!(cluster.problem().contains("passes slowly"));
         assert_eq!(cluster.run(510, &[0; 3]), Some(0));
+    }
+
+    #[test]
+    fn leader_whose_clock_stood_still_outvotes_all() {
+        for (downtime, alone, tied) in [(20, 0, 0), (3600, 60, 0), (3600, 1, 5), (DAY, 1, 60)] {
+            let mut cluster = Cluster::after_downtime(downtime);
+            cluster.run(alone, &[-downtime]);
+            assert_eq!(cluster.run(tied, &[-downtime, 0]), (tied > 10).then_some(-downtime));
+            assert!(tied <= 10 || cluster.calendar() == 0);
+            assert_eq!(cluster.run(3, &[-downtime, 0, 0]), Some(0));
+            assert!(cluster.problem().starts_with("1 of 3 clocks are off the cluster's time: the leader"));
+            assert!(cluster.keeper.unrecorded_leap.as_secs() >= downtime as u64);
+        }
+    }
+
+    #[test]
+    fn a_gateway_is_not_welcomed_with_a_time_that_its_clock_disputes() {
+        let mut cluster = Cluster::after_downtime(3600);
+        cluster.run(1, &[-3600]);
+        let now = cluster.began + cluster.elapsed;
+        cluster.keeper.hear_gateway(now, &"n1".into(), Timestamp(START * 1_000_000), None);
+        assert!(cluster.keeper.times(now).is_none());
+    }
+
+    #[test]
+    fn workers_do_not_outvote_a_quick_restart_before_a_gateway_has_spoken() {
+        let mut cluster = Cluster::after_downtime(0);
+        for worker in ["n1", "n2"] {
+            cluster.keeper.hear(cluster.began, Some(&worker.into()), Timestamp((START + DAY) * 1_000_000));
+        }
+        assert_eq!(cluster.run(5, &[0]), Some(0));
+        cluster.hear_gateway(DAY);
+        assert_eq!(cluster.run(3, &[0]), Some(0));
+    }
+
+    #[test]
+    fn one_wrong_clock_of_two_neither_revives_nor_ends_a_token() {
+        for errors in [[0, -DAY], [-DAY, 0], [0, DAY], [DAY, 0]] {
+            let mut cluster = Cluster::after_downtime(0);
+            cluster.run(1, &[0; 3]);
+            assert_eq!((cluster.run(60, &errors), cluster.calendar()), (Some(0), 0), "{errors:?}");
+        }
+    }
+
+    #[test]
+    fn a_leader_that_is_left_alone_does_not_follow_its_own_jump() {
+        for error in [20, DAY] {
+            let mut cluster = Cluster::after_downtime(0);
+            cluster.run(1, &[0; 3]);
+            assert_eq!(cluster.run(900, &[error]), Some(0));
+            assert!(cluster.problem().contains("only one clock"));
+            assert_eq!(cluster.run(1, &[error, 0, 0]), Some(0));
+        }
     }
 }

@@ -136,8 +136,12 @@ impl Table {
         let idle = self.rules.watermark_idle;
         self.silent_since =
             idle.map(|_| self.silent_since.filter(|_| newest.is_none() && !is_ahead).unwrap_or(work.time));
-        if idle.zip(self.silent_since).is_some_and(|(idle, since)| since < work.time.ago(idle, &work.leaps)) {
-            self.watermark = self.watermark.max(Some(work.time.ago(delay, &work.leaps)));
+        if let Some((idle, since)) = idle.zip(self.silent_since)
+            && since < work.time.ago(idle, &work.leaps)
+        {
+            // After a leap, producers get this long to send what the downtime has held up.
+            let grace = idle.min(delay);
+            self.watermark = self.watermark.max(Some(work.time.ago(grace, &work.leaps) - (delay - grace)));
         }
     }
 

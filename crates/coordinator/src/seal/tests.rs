@@ -105,6 +105,20 @@ fn the_watermark_trails_senders_that_have_all_been_ahead_for_a_day() {
     }
 }
 
+/// After the downtime, producers have the idle time to send what they have held.
+#[test]
+fn downtime_holds_an_idle_watermark_back() {
+    let (mut bench, seconds) = (bench_with_retention(Duration::from_hours(1)), Duration::from_secs);
+    let rules = bench.ledger.tables[&TABLE].rules;
+    let rules = TableRules { watermark_delay: Some(seconds(600)), watermark_idle: Some(seconds(10)), ..rules };
+    bench.define(vec![rules], BuildChange::Keep);
+    for (time, leap, watermark) in [(1000, 0, 400), (1500, 500, 400), (1509, 0, 409), (1511, 0, 911)] {
+        let seal = next_seal(&mut bench, Timestamp(0) + seconds(time), seconds(leap));
+        bench.apply(seal);
+        assert_eq!(bench.ledger.tables[&TABLE].watermark, Some(Timestamp(0) + seconds(watermark)), "at {time}");
+    }
+}
+
 #[test]
 fn a_leap_expires_nothing_and_is_forgotten_once_no_retention_reaches_it() {
     let (mut bench, seconds) = (bench_with_retention(Duration::from_secs(10)), Duration::from_secs);
