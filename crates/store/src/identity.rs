@@ -67,6 +67,11 @@ impl Store {
         self.0.identity.get().map(Identity::cluster).unwrap_or_default()
     }
 
+    /// Whether `freshet backup` has made it.
+    pub fn is_backup(&self) -> bool {
+        matches!(self.0.identity.get(), Some(Identity::Backup { .. }))
+    }
+
     /// The name under which this cluster's object `path` is stored.
     pub fn stored_name(&self, path: impl fmt::Display) -> String {
         let path = path.to_string();

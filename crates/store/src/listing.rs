@@ -50,9 +50,14 @@ impl Store {
 
     /// Calls `visit` with each name in a folder, as it is stored, in no particular order. After a failure, a name may
     /// be visited again. Only one page is held in memory, and other tasks get a turn after each.
+    ///
+    /// A bucket also lists what is in folders further down, which may be another store with the same names. That is left out.
     pub(crate) async fn scan(&self, folder: &str, mut visit: impl FnMut(&str)) {
-        let mut visit_all =
-            |page: &[ObjectMeta]| page.iter().filter_map(|it| it.location.filename()).for_each(&mut visit);
+        let depth = self.0.pages.as_ref().map_or(0, |pages| pages.root.parts().count()) + 2;
+        let mut visit_all = |page: &[ObjectMeta]| {
+            let own = page.iter().filter(|it| it.location.parts().count() == depth);
+            own.filter_map(|it| it.location.filename()).for_each(&mut visit);
+        };
         if let Some(Pages { bucket, root }) = &self.0.pages {
             let prefix = format!("{}/", Path::from_iter(root.parts().chain([folder.into()])));
             let mut options = PaginatedListOptions::default();

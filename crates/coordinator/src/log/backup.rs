@@ -158,6 +158,8 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     let earlier = log.numbers(SNAPSHOTS).await;
     let (present, damaged) = sound_objects(to).await;
     let source = Source { store: from, imported: None, may_be_shortened: false };
+    // An interrupted backup leaves objects that are younger than its snapshot.
+    let birth = if from.is_backup() { None } else { log_of(config, from).newest_birth().await };
     let (mut lease, copy) =
         (Lease::on(from, config.collect_interval).await, async |key| from.copy_object(key, to).await);
     let outcome = visit_live_objects(config, source, &mut lease, present.clone(), copy).await;
@@ -166,6 +168,7 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
+    log_of(config, from).check_end(&ledger, birth)?;
     if earlier.last() > Some(&ledger.next_entry) {
         return Err(BackupError::Ahead);
     }

@@ -30,7 +30,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_protocol::Kind;
+use freshet_protocol::{Epoch, Kind};
 use freshet_store::{Store, StoreError};
 use futures::future::join;
 use futures::{StreamExt, join, stream, try_join};
@@ -243,7 +243,9 @@ impl Log {
             let mut ledger = match snapshot {
                 Some(number) => match self.store.get(&path(SNAPSHOTS, number)).await? {
                     Some(ledger) => ledger,
-                    None => continue,
+                    // A snapshot is deleted only once there is a newer one.
+                    None if self.numbers(SNAPSHOTS).await.last() != Some(&number) => continue,
+                    None => return Err(StoreError::Missing(self.store.stored_name(path(SNAPSHOTS, number)))),
                 },
                 None => Ledger::default(),
             };
@@ -273,11 +275,9 @@ impl Log {
     }
 
     /// As [`Log::load`], for a coordinator that is to continue the log. It also fails if the log has lost its end, as
-    /// far as the bookmark or the store shows that: an object is born in an epoch that is in the log already or, if it is
-    /// a merge's, in the next. Segments are too many to list for this, and a checkpoint follows them soon.
+    /// far as the bookmark or the store shows that.
     pub async fn load_to_continue(&self) -> Result<Ledger, StoreError> {
-        let (state, catalogs) = join!(self.store.list_objects(Kind::State), self.store.list_objects(Kind::Catalog));
-        let newest = state.iter().chain(&catalogs).map(|key| key.born).max();
+        let newest = self.newest_birth().await;
         let ledger = self.load().await?;
         if ledger.next_entry == 0 {
             // An earlier cluster's leader may have left some entry here, but only a whole log has one of these.
@@ -288,13 +288,24 @@ impl Log {
                 return Err(StoreError::OtherIdentity(foreign));
             }
         }
-        if newest > Some(ledger.sealed().epoch.next()) {
-            Err(self.missing_entry(ledger.next_entry))
-        } else if ledger.next_entry < self.store.bookmark() {
+        self.check_end(&ledger, newest)?;
+        if ledger.next_entry < self.store.bookmark() {
             Err(StoreError::WentBack(self.store.stored_name(path(ENTRIES, ledger.next_entry))))
         } else {
             Ok(ledger)
         }
+    }
+
+    /// Segments are too many to list for this, and a checkpoint follows them soon.
+    async fn newest_birth(&self) -> Option<Epoch> {
+        let (state, catalogs) = join!(self.store.list_objects(Kind::State), self.store.list_objects(Kind::Catalog));
+        state.iter().chain(&catalogs).map(|key| key.born).max()
+    }
+
+    /// Fails if the log has lost its end, going by a birth that was seen before the ledger was loaded. An object is born in an
+    /// epoch that is in the log already or, if it is a merge's, in the next.
+    fn check_end(&self, ledger: &Ledger, birth: Option<Epoch>) -> Result<(), StoreError> {
+        if birth > Some(ledger.sealed().epoch.next()) { Err(self.missing_entry(ledger.next_entry)) } else { Ok(()) }
     }
 
     /// Applies what others have appended, and says whether there was any. The ledger never goes back.

@@ -254,3 +254,42 @@ async fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() 
     let second = start_beside(directory.path(), path("new").to_str().unwrap(), &[]).await;
     assert_eq!(whole_batches(&second.client(), "totals", 0).await, 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_passes_shortened_log_as_whole() {
+    let (directory, mut cluster) = cluster(|layout| Layout { workers: 1, ..layout }).await;
+    let list = |folder| Vec::from_iter(directory.path().join(folder).read_dir().unwrap().map(|it| it.unwrap().path()));
+    cluster.client().sql(SCHEMA).await.unwrap();
+    succeeds(freshet("backup --store store --to backup").current_dir(&directory));
+    let last_kept = list("store/log").into_iter().max().unwrap();
+    for table in ["a", "b", "c", "d"] {
+        cluster.client().sql(&format!("CREATE TABLE {table} (n INT)")).await.unwrap();
+    }
+    cluster.kill_all();
+    list("store/log").iter().filter(|entry| **entry > last_kept).for_each(|it| std::fs::remove_file(it).unwrap());
+    for to in ["backup", "other"] {
+        let refusal = fails(freshet("backup --store store --to").arg(to).current_dir(&directory));
+        assert!(refusal.contains("log/") && refusal.contains("is missing"), "{refusal}");
+    }
+
+    // An interrupted backup leaves such young objects too, and is still whole.
+    for object in list("store/catalogs") {
+        std::fs::copy(&object, directory.path().join("backup/catalogs").join(object.file_name().unwrap())).unwrap();
+    }
+    succeeds(freshet("backup --store backup --to second").current_dir(&directory));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_under_snapshots_wedges_coordinator() {
+    let s3 = S3::start();
+    let environment = s3.environment().map(|(name, value)| (name.to_owned(), value)).collect();
+    let (_logs, mut cluster) =
+        cluster(|layout| Layout { store: S3::STORE.into(), workers: 1, environment, ..layout }).await;
+    let epoch = cluster.client().sql(SCHEMA).await.unwrap().epoch;
+    for folder in ["log", "state", "snapshots"] {
+        succeeds(freshet(&format!("backup --store {0} --to {0}/{folder}/weekly", S3::STORE)).envs(s3.environment()));
+    }
+    cluster.kill_all().iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.settle().await.unwrap();
+    assert_eq!(cluster.client().select("SELECT name FROM k", epoch).await.unwrap().rows, [["kept"]]);
+}
