@@ -337,7 +337,9 @@ def corrected_load_is_refused_after_lost_reply():
             command = [options.bin, "ingest", "t", file, "--gateway", proxy, "--producer", "history", "--batch-kib", "1"]
             return subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
 
-        assert "oops" in load("oops").stderr
+        assert "oops" in (said := load("oops").stderr)
+        if "Run it again with the same files before you correct any" in said:
+            load("oops")
         again = load("1000")
         return again.returncode != 0, f"the table has {c.run('SELECT count(*) FROM t')} rows: {again.stdout + again.stderr!r:.110}"
 

@@ -28,10 +28,10 @@ def gateway(cluster):
 
 
 @contextmanager
-def old_cluster():
-    """A cluster of format 3, and a function that upgrades it. The control has the new release from the start, and only restarts."""
+def old_cluster(binary="FRESHET_FORMAT_3", **settings):
+    """An earlier release's cluster, and a function that upgrades it. The control has the new release from the start, and only restarts."""
     new = options.bin
-    options.bin = new if CONTROL else os.environ["FRESHET_FORMAT_3"]
+    options.bin = new if CONTROL else os.environ[binary]
 
     def upgrade():
         for name in cluster.nodes:
@@ -44,7 +44,7 @@ def old_cluster():
         assert cluster.settles(40)
 
     try:
-        with Cluster(workers=1) as cluster:
+        with Cluster(workers=1, **settings) as cluster:
             yield cluster, upgrade
     finally:
         options.bin = new
@@ -171,7 +171,13 @@ def named_load_does_not_resume_after_upgrade():
             until(lambda: cluster.run("SELECT id FROM prod.t LIMIT 1"), 30)
             load.kill()
         upgrade()
+        # The earlier release noted no table, so another one must not be taken for loaded unless the user says that it is the same.
+        cluster.run("CREATE TABLE prod.other (id INT)")
+        if not CONTROL and freshet(cluster, "ingest", "prod.other", *words[2:]).returncode == 0:
+            return True, "the load went on in another table"
         said = freshet(cluster, *words).stderr
+        if "add --same-table" in said:
+            said = freshet(cluster, *words, "--same-table").stderr
         is_whole = until(lambda: cluster.run("SELECT count(*) FROM prod.t") == [[300_000]], 5)
         return not is_whole, f"{cluster.run('SELECT count(*) FROM prod.t')} of 300000 rows; {said!r}"
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use clap::builder::NonEmptyStringValueParser;
 use freshet_gateway::{JwtOptions, MEMORY_BYTES_MIN, Options};
 use freshet_net::Network;
 use freshet_store::Store;
@@ -27,7 +26,7 @@ pub struct Flags {
     #[arg(long, value_name = "HOST:PORT")]
     pg_listen: Option<String>,
     /// An administrator's token, best given in the environment. Every request then needs it, or one from `freshet token`
-    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_parser = crate::gateways::credential)]
     token: Option<String>,
     #[command(flatten)]
     jwt: JwtFlags,
@@ -77,10 +76,10 @@ pub struct JwtFlags {
     #[arg(long, value_name = "FILE_OR_URL", requires = "jwt_audience")]
     jwt_keys: Option<String>,
     /// Accept only JWTs with this `iss`
-    #[arg(long, value_name = "ISSUER", requires = "jwt_keys")]
+    #[arg(long, value_name = "ISSUER", requires = "jwt_keys", value_parser = crate::gateways::credential)]
     jwt_issuer: Option<String>,
     /// Accept only JWTs with this `aud`. It is required, since the same keys may sign the JWTs of other applications
-    #[arg(long, value_name = "AUDIENCE", requires = "jwt_keys", value_parser = NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "AUDIENCE", requires = "jwt_keys", value_parser = crate::gateways::credential)]
     jwt_audience: Option<String>,
     /// The claim that has the role or a list of roles, such as `roles` or `realm_access.roles`
     #[arg(long, value_name = "CLAIM", default_value = "role")]
@@ -88,6 +87,12 @@ pub struct JwtFlags {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
+    // A parser's refusal would print the token.
+    let fits_header = flags.token.as_ref().is_none_or(|token| !token.contains(char::is_control));
+    anyhow::ensure!(
+        fits_header,
+        "the token has a line break or another control character, so no request could carry it"
+    );
     let mut stop = Box::pin(stop_requested()?);
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
     let machine = freshet_net::machine_memory() as usize / 2;

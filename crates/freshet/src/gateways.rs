@@ -19,6 +19,16 @@ pub struct Flags {
 
 impl Flags {
     pub fn client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(&self.gateway, self.token.clone())?)
+        Ok(Client::new(&self.gateway, self.token.as_deref().map(|token| trimmed(token).to_owned()))?)
     }
+}
+
+/// A value that comes from a file, as a Secret's often does, may end in a line break or begin with a byte order mark.
+fn trimmed(value: &str) -> &str {
+    value.trim_start_matches('\u{feff}').trim_ascii()
+}
+
+/// Parses a flag that requests must match.
+pub fn credential(value: &str) -> Result<String, &'static str> {
+    Some(trimmed(value).to_owned()).filter(|it| !it.is_empty()).ok_or("it is empty")
 }

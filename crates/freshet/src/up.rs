@@ -30,7 +30,7 @@ pub struct Flags {
     #[command(flatten)]
     postgres: PostgresPort,
     /// An administrator's token, best given in the environment. Every request then needs it, or one from `freshet token`
-    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_parser = crate::gateways::credential)]
     token: Option<String>,
     #[command(flatten)]
     size: Size,

@@ -41,6 +41,9 @@ pub struct Flags {
     /// Name this load, so that running it again with the same files sends only what is missing
     #[arg(long, requires = "paths")]
     producer: Option<String>,
+    /// Confirm that an earlier release began this load with the same table. The command says when that is needed
+    #[arg(long, requires = "producer")]
+    same_table: bool,
     /// Send batches of about this many KiB [default: 16384, and without --producer less after the status 413]
     #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u16).range(1..=16384))]
     batch_kib: Option<u16>,
@@ -179,12 +182,12 @@ impl Load<'_> {
 
     /// Lets a later run go on from here with corrected files, unless more than the batches so far may be stored.
     async fn fail(&self) {
-        if let Some(named) = &self.named
-            && named.batches_to_skip + self.stored_batches == 0
-            && !self.pipeline.is_in_doubt()
-            && let Err(error) = named.fail().await
-        {
-            tracing::warn!(%error, "this load can be resumed only with the same files");
+        let Some(named) = &self.named else { return };
+        let is_certain = named.batches_to_skip + self.stored_batches == 0 && !self.pipeline.is_in_doubt();
+        if !is_certain || named.fail().await.is_err() {
+            let warning =
+                "this run could not note how far it came. Run it again with the same files before you correct any";
+            self.progress.suspend(|| eprintln!("warning: {warning}"));
         }
     }
 

@@ -9,10 +9,11 @@
 //!   that are stored. While its position is odd, any files that begin with those batches may go on from there. The first
 //!   run that does so makes it even, and from then on it belongs to that run's files.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use freshet_client::{Batch, Client, Format, Producer};
 use freshet_plan::cut_name;
 use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::Value;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::files::{File, NULL_PARTITION};
@@ -26,6 +27,16 @@ const QUESTIONS_MAX: usize = 32;
 /// Partitions as they go into the names of producers, which must stay the same for a load to be resumed.
 fn spelled(partitions: &[(String, Option<String>)]) -> Vec<(&str, &str)> {
     partitions.iter().map(|(name, value)| (&**name, value.as_deref().unwrap_or(NULL_PARTITION))).collect()
+}
+
+/// Where a run goes on.
+struct Start {
+    /// The load's name or a checkpoint, and the position from which that belongs to these files.
+    marker: String,
+    taken_at: u64,
+    /// What the rows' producer is named after, and its position.
+    rows: String,
+    stored: u64,
 }
 
 /// A load that has a name.
@@ -61,41 +72,59 @@ impl<'a> Named<'a> {
         );
         let found = client.select(&find_table, 0).await?.rows;
         ensure!(!found.is_empty(), "there is no table \"{}\"", flags.table);
-        let target = format!("{name:?} {found:?} {}", flags.delete);
-        let mut load =
-            Named { client, flags, name: format!("{name:?}"), target, digest: Xxh3::new(), batches_to_skip: 0 };
-        let mut description = format!("rows {}", load.target);
-        if let Some(size) = flags.batch_kib {
-            description += &format!(" {size} KiB");
-        }
+        let target = |oids: &[Vec<Value>]| format!("{name:?} {oids:?} {}", flags.delete);
+        let (digest, quoted) = (Xxh3::new(), format!("{name:?}"));
+        let mut load = Named { client, flags, name: quoted, target: target(&found), digest, batches_to_skip: 0 };
+        let mut contents = flags.batch_kib.map_or(String::new(), |size| format!(" {size} KiB"));
         for file in files.iter_mut() {
             let digest = file.digest().with_context(|| format!("can't read {}", file.name))?;
             let format = flags.format_of(file);
-            description += &format!(" {digest} {format:?} {:?}", spelled(&file.partitions()));
+            contents += &format!(" {digest} {format:?} {:?}", spelled(&file.partitions()));
         }
 
-        let (mut start, mut position, mut taken_at) = (load.name.clone(), load.position(&load.name).await?, TAKEN);
+        let mut start = load.find_start(&contents, files).await?;
+        if start.is_none() {
+            // Format 3 stored this in place of the table's OID. It is empty for a table outside `public`.
+            let namesakes = format!("SELECT oid FROM pg_class WHERE relname = '{}'", flags.table.replace('\'', "''"));
+            let namesakes = load.client.select(&namesakes, 0).await?.rows;
+            load.target = target(&namesakes);
+            start = load.find_start(&contents, files).await?;
+            ensure!(
+                start.is_none() || !namesakes.is_empty() || flags.same_table,
+                "the load \"{name}\" was begun by an earlier release, which did not note its table, so nothing was sent\n\
+                 hint: If it was begun with this very table, add --same-table. Otherwise choose a new --producer."
+            );
+        }
+        let Some(Start { marker, taken_at, rows, stored }) = start else {
+            bail!(
+                "the load \"{name}\" was begun with another table or other files, so nothing was sent\n\
+                 hint: Resume it with exactly the files that it had. If that fails at a bad row, you can then correct it. \
+                 Load any other files under a new --producer."
+            );
+        };
+        let of_rows = load.advance(&rows, 1).await?;
+        load.advance(&marker, taken_at).await?;
+        Ok((load, of_rows, stored.saturating_sub(1)))
+    }
+
+    /// Gives `None` if the name belongs to another target or to other `contents`. It stores nothing.
+    async fn find_start(&mut self, contents: &str, files: &[File]) -> Result<Option<Start>> {
+        let (mut marker, mut position, mut taken_at) = (self.name.clone(), self.position(&self.name).await?, TAKEN);
+        self.batches_to_skip = 0;
         if position == HAS_FAILED {
-            let checkpoints = load.checkpoints(files).await?;
+            let checkpoints = self.checkpoints(files).await?;
             let positions: Vec<u64> =
-                stream::iter(&checkpoints).map(|it| load.position(it)).buffered(QUESTIONS_MAX).try_collect().await?;
+                stream::iter(&checkpoints).map(|it| self.position(it)).buffered(QUESTIONS_MAX).try_collect().await?;
             for ((checkpoint, found), batches) in checkpoints.into_iter().zip(positions).zip(0..) {
                 if found > 0 {
-                    (start, position, taken_at) = (checkpoint, found, found.next_multiple_of(2));
-                    load.batches_to_skip = batches;
+                    (marker, position, taken_at) = (checkpoint, found, found.next_multiple_of(2));
+                    self.batches_to_skip = batches;
                 }
             }
         }
-        description += &format!(" {start} {taken_at}");
-        let stored = load.position(&description).await?;
-        ensure!(
-            stored > 0 || position < taken_at,
-            "the load \"{name}\" was begun with another table or other files, so nothing was sent\n\
-             hint: Resume it with exactly the files that it had, and load any others under a new --producer."
-        );
-        let of_rows = load.advance(&description, 1).await?;
-        load.advance(&start, taken_at).await?;
-        Ok((load, of_rows, stored.saturating_sub(1)))
+        let rows = format!("rows {}{contents} {marker} {taken_at}", self.target);
+        let stored = self.position(&rows).await?;
+        Ok((stored > 0 || position < taken_at).then_some(Start { marker, taken_at, rows, stored }))
     }
 
     /// Notes that the next batch is stored.

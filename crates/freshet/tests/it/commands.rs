@@ -261,3 +261,55 @@ fn hung_disk_holds_up_stop_of_worker() {
     node.signal(Signal::TERM);
     assert!(eventually("it exits", || node.exit_status()).success());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn named_load_does_not_resume_after_upgrade() {
+    use freshet_client::{Batch, Client, Format, Producer};
+    let directory = tempfile::tempdir().unwrap();
+    let (_up, address) = up(directory.path());
+    let here = |arguments: &str| client_in(directory.path(), address, arguments);
+    let client = Client::new(&[address.to_string()], None).unwrap();
+    client.sql("CREATE SCHEMA prod; CREATE TABLE prod.t (n INT); INSERT INTO prod.t VALUES (1)").await.unwrap();
+    for (name, rows) in [("a.csv", "n\n1\n"), ("b.csv", "n\n20\n")] {
+        fs::write(directory.path().join(name), rows).unwrap();
+    }
+    // Format 3 gives this load these producers. They stand where they do once the first file is stored.
+    for (name, position) in [("load-61c8fc3262c657c4bd8590251ca242f5", 1), ("load-8e01d40541a7696cf59777de2afa58a6", 2)]
+    {
+        let mut producer = Producer::new(client.clone(), name.to_owned());
+        for _ in 0..position {
+            producer.send(&Batch::new("prod.t", Format::Ndjson, "")).await.unwrap();
+        }
+    }
+    let load = "ingest prod.t a.csv b.csv --producer monday";
+    assert!(fails(&mut here(load)).contains("add --same-table"));
+    assert!(fails(&mut here("ingest prod.t b.csv --producer monday --same-table")).contains("other files"));
+    assert!(succeeds(here(load).arg("--same-table")).starts_with("2 rows (1 stored by an"));
+    let epoch = client.sql("INSERT INTO prod.t VALUES (300)").await.unwrap().epoch;
+    assert_eq!(client.select("SELECT sum(n)::text FROM prod.t", epoch).await.unwrap().rows, [["321"]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn secret_with_newline_locks_administrator_out() {
+    let directory = tempfile::tempdir().unwrap();
+    let with_token = |arguments: &str, token: &str| {
+        let mut command = freshet(arguments);
+        command.current_dir(&directory).env("FRESHET_TOKEN", token);
+        command
+    };
+    let refusal = fails(&mut with_token("gateway --store store --name g --listen 127.0.0.1:0", "open\nsesame"));
+    assert!(refusal.contains("line break") && !refusal.contains("sesame"), "{refusal}");
+    assert!(fails(&mut with_token("gateway --store store --name g --listen 127.0.0.1:0", "\n")).contains("empty"));
+
+    let (_logs, cluster) = crate::support::cluster(|layout| freshet_launch::Layout { workers: 1, ..layout }).await;
+    let address = freshet_launch::free_address().unwrap();
+    let gateway = format!("gateway --store {} --name g9 --listen {address}", cluster.layout().store);
+    let _gateway = crate::support::spawn(with_token(&gateway, "\u{feff}sesame\r\n"));
+    let status = format!("status --gateway {address}");
+    for token in ["sesame", "sesame\n"] {
+        eventually("the token is taken", || {
+            with_token(&status, token).output().unwrap().status.success().then_some(())
+        });
+    }
+    fails(&mut with_token(&status, "other"));
+}

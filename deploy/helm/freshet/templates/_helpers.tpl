@@ -56,7 +56,7 @@ env:
   - name: POD_IP
     valueFrom: { fieldRef: { fieldPath: status.podIP } }
   {{- range $name, $value := .root.Values.environment }}
-  - { name: {{ $name }}, value: {{ $value | quote }} }
+  - { name: {{ $name }}, value: {{ include "freshet.text" $value | quote }} }
   {{- end }}
 {{- end }}
 
@@ -78,4 +78,9 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {{- include "freshet.labels" . | nindent 6 }}
+{{- end }}
+
+{{/* This one takes a value. Helm reads every number of a values file as a float, and would write a million as 1e+06. */}}
+{{- define "freshet.text" -}}
+{{ if kindIs "float64" . }}{{ toJson . }}{{ else }}{{ . }}{{ end }}
 {{- end }}

@@ -23,7 +23,7 @@ spec:
             - gateway
             - --listen=0.0.0.0:7878
             - --pg-listen=0.0.0.0:5432
-            - --memory={{ $gateways.memory }}
+            - --memory={{ include "freshet.text" $gateways.memory }}
             {{- if $gateways.tlsSecret }}
             - --tls-cert=/etc/freshet/tls/tls.crt
             - --tls-key=/etc/freshet/tls/tls.key
@@ -57,7 +57,7 @@ spec:
               valueFrom:
                 secretKeyRef: { name: {{ required "tokenSecret must name a Secret with the key `token`" .Values.tokenSecret }}, key: token }
             {{- range $name, $value := $gateways.environment }}
-            - { name: {{ $name }}, value: {{ $value | quote }} }
+            - { name: {{ $name }}, value: {{ include "freshet.text" $value | quote }} }
             {{- end }}
       volumes:
         {{- range $volume, $secret := dict "tls" $gateways.tlsSecret "sources" $gateways.sourcesSecret }}

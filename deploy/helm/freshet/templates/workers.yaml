@@ -21,7 +21,7 @@ spec:
     spec:
       {{- include "freshet.pod" $this | nindent 6 }}
       # On SIGTERM a worker hands its share to the others, and then exits.
-      terminationGracePeriodSeconds: {{ $workers.drainSeconds }}
+      terminationGracePeriodSeconds: {{ include "freshet.text" $workers.drainSeconds }}
       containers:
         - args:
             - worker
@@ -29,8 +29,8 @@ spec:
             - --advertise=$(POD_IP):7002
             - --pool={{ $pool }}
             - --threads={{ $workers.threads }}
-            - --memory={{ $workers.memory }}
-            - --cache-size={{ $workers.cache.size }}
+            - --memory={{ include "freshet.text" $workers.memory }}
+            - --cache-size={{ include "freshet.text" $workers.cache.size }}
           resources: {{- toYaml $workers.resources | nindent 12 }}
           volumeMounts:
             - { name: cache, mountPath: /var/cache/freshet }
