@@ -95,7 +95,12 @@ mod tests {
 
     #[test]
     fn every_catalog_is_converted() {
-        all_convert(catalog);
+        all_convert(|sample: &old::catalog::Catalog| {
+            let mut old = sample.clone();
+            // A copy reads its original.
+            old.views.values_mut().for_each(|view| view.definition.is_copy &= !view.reads.is_empty());
+            catalog(&old)
+        });
     }
 
     #[test]
