@@ -28,6 +28,7 @@ import record
 import recoveries  # noqa: F401 (it adds its scenarios, and those of edges.py and corners.py)
 import reshaping  # noqa: F401 (it adds its scenarios)
 import rig
+import skipping  # noqa: F401 (it adds its scenario)
 import times  # noqa: F401 (it adds its scenarios)
 import transactions  # noqa: F401 (it adds its scenario)
 import twins  # noqa: F401 (it adds its scenarios)

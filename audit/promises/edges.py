@@ -31,7 +31,7 @@ RATE = 5000
 STALE = "cluster-00c0ffee00c0ffee/state-0000000000000042-0123456789abcdef"  # A cached file of a cluster that is gone.
 
 
-def watch(run, promise, views, seen):
+def watch(run, promise, views, seen, **how):
     """Follows views on any gateway, and calls `seen` with the epoch and their rows after each message. Gives a list with her newest epoch."""
     newest = [0]
 
@@ -40,7 +40,7 @@ def watch(run, promise, views, seen):
         while not run.over:
             with contextlib.suppress(AssertionError, *NO_ANSWER):
                 resume = {"after": newest[0]} if held else {}
-                for message in run.cluster.subscribe({"views": ",".join(views), **resume}, via=rng.choice(run.cluster.named("g") or ["g1"]), timeout=4):
+                for message in run.cluster.subscribe({"views": ",".join(views), **resume}, via=rng.choice(run.cluster.named("g") or ["g1"]), timeout=4, **how):
                     if not run.check(f"P17 {promise}", message["type"] != "end", f"a subscription to {views} got {message}"):
                         return
                     if message["type"] == "snapshot":

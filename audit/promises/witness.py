@@ -42,14 +42,14 @@ def repeat(run, *steps, pause=0.1):
 class Witness:
     """Two subscribers that follow some views together and resume on any gateway, and a client that selects from each view."""
 
-    def __init__(self, run, promises, views):
-        self.run, self.promises, self.views, self.seen = run, promises, views, []
-        self.followers = [watch(run, promises, views, lambda epoch, rows: self.seen.append((epoch, rows))) for _ in range(2)]
+    def __init__(self, run, promises, views, **how):
+        self.run, self.promises, self.views, self.seen, self.how = run, promises, views, [], how
+        self.followers = [watch(run, promises, views, lambda epoch, rows: self.seen.append((epoch, rows)), **how) for _ in range(2)]
         self.end_queries = repeat(run, self.select, pause=0.3)
 
     def select(self, rng):
         view = rng.choice(self.views)
-        status, reply = self.run.cluster.sql(f"SELECT * FROM {view}", via=any_gateway(self.run, rng), timeout=5)
+        status, reply = self.run.cluster.sql(f"SELECT * FROM {view}", via=any_gateway(self.run, rng), timeout=5, **self.how)
         if status == 200:
             self.seen.append((reply["epoch"], {view: list(map(tuple, reply["rows"]))}))
         elif status not in (0, 429, 503):

@@ -188,11 +188,10 @@ impl Shared {
         changes::share_of_worker(free.min(memory.capacity() / parts), workers)
     }
 
-    /// How long ago an epoch was sealed. Of one that is too old to be known, the least that it can be.
+    /// How long ago an epoch was sealed. Of one that is too old to be known, it is the time since 1970.
     fn age(&self, epoch: Epoch) -> Duration {
         let cluster = self.uplink.cluster();
-        let sealed = cluster.at_or_before(epoch).or_else(|| cluster.at_or_after(epoch));
-        sealed.map_or(Duration::ZERO, |sealed| self.uplink.now().since(cluster.current_until(&sealed)))
+        self.uplink.now().since(cluster.at_or_before(epoch).map(|at| cluster.current_until(&at)).unwrap_or_default())
     }
 }
 

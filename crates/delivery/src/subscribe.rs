@@ -91,13 +91,14 @@ impl Delivery {
             let cluster = self.0.uplink.cluster();
             cluster.numbering.held_epoch(after, cluster.sealed_epoch().unwrap_or_default())
         });
-        let held = held.map(|held| held.and_then(|epoch| if interest.wants_snapshot { Err(epoch) } else { Ok(epoch) }));
         let after = held.map(|(Ok(epoch) | Err(epoch))| epoch);
         Ok(match self.0.resolve(interest.clone(), after, &version, false).await? {
             Resolved::Following(followed, origin) => {
                 let mut subscription = Subscription::new(self.0.clone(), followed, Some(origin), after, interest.every);
-                if let (Some(lost), Some(Err(before_gap))) = (interest.after, held) {
-                    subscription.come_from_lost_epoch(lost, before_gap);
+                match interest.after.zip(held) {
+                    Some((lost, Err(before_gap))) => subscription.come_from_lost_epoch(lost, before_gap),
+                    Some((_, Ok(held))) if interest.wants_snapshot => subscription.start_over(held),
+                    _ => {}
                 }
                 subscription
             }

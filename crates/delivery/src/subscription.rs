@@ -174,6 +174,14 @@ impl Subscription {
     /// The client holds an epoch that the store has lost. Its number is in the gap after `before_gap`.
     pub(crate) fn come_from_lost_epoch(&mut self, lost: PublicEpoch, before_gap: Epoch) {
         (self.lost, self.position) = (Some(lost), Position::Stranded(before_gap.next()));
+        if self.shared.uplink.cluster().sealed_epoch() <= Some(before_gap) {
+            self.shared.uplink.consent_to_rest(false);
+        }
+    }
+
+    /// The client wants a snapshot of the epoch that she holds, or of a later one.
+    pub(crate) fn start_over(&mut self, held: Epoch) {
+        self.position = Position::Stranded(held);
     }
 
     /// The epoch to resume after, unless the client holds nothing.
@@ -528,6 +536,10 @@ impl Subscription {
             Position::Resuming(epoch) => {
                 let is_known = self.are_her_rows_known(epoch);
                 self.position = if is_known { Position::Resumed(epoch) } else { Position::Stranded(epoch) };
+                // From a snapshot of this same epoch she could not resume either, so a poller would get one after another.
+                if epoch == shown.epoch && !is_known && self.is_readable_at(&shown) {
+                    self.come_from_lost_epoch(self.public(epoch), epoch);
+                }
                 Step::Again
             }
             Position::Dropped(last) => Step::Say(last, Body::End(Reason::ViewDropped)),

@@ -200,7 +200,7 @@ impl Admission {
         body: Bytes,
         defaults: Vec<(String, Option<String>)>,
     ) -> Result<(Acknowledgement, Option<String>)> {
-        let operation = (self.destination.operation, self.gateway.uplink.now());
+        let operation = (self.destination.operation, self.gateway.stamp().await?);
         let (warn, mut warning) = tokio::sync::oneshot::channel();
         let ingested = self.ingest_each(move |table, take| {
             warn.send(freshet_formats::decode_with_defaults(format, &body, &defaults, table, operation, take)?).ok();

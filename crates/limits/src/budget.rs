@@ -35,9 +35,11 @@ pub struct Claim {
     budget: Budget,
     bytes: usize,
     owner: Option<Owner>,
+    /// See [`Claim::part_of`].
+    task: Option<Owner>,
 }
 
-/// Counts the claims of one client on one budget. Clones refer to the same count.
+/// Counts the claims of one client, or of one task, on one budget. Clones refer to the same count.
 #[derive(Clone, Debug, Default)]
 pub struct Owner(Arc<AtomicUsize>);
 
@@ -46,7 +48,7 @@ pub struct Owner(Arc<AtomicUsize>);
 pub enum Exhausted {
     /// Others hold too much of the budget at the moment.
     ForNow,
-    /// The claim would be larger than the whole budget, so waiting can't help.
+    /// The claim, or all those of its task, would be larger than the whole budget, so waiting can't help.
     ForGood,
 }
 
@@ -68,12 +70,12 @@ impl Budget {
 
     /// Starts an empty claim, which [`Claim::resize`] can grow.
     pub fn claim(&self) -> Claim {
-        Claim { budget: self.clone(), bytes: 0, owner: None }
+        Claim { budget: self.clone(), bytes: 0, owner: None, task: None }
     }
 
     /// As [`Budget::claim`], but while the owner holds little, the claim can grow even if another has filled the budget.
     pub fn claim_for(&self, owner: &Owner) -> Claim {
-        Claim { budget: self.clone(), bytes: 0, owner: Some(owner.clone()) }
+        Claim { budget: self.clone(), bytes: 0, owner: Some(owner.clone()), task: None }
     }
 
     /// Asks stalled readers to give their memory back.
@@ -90,6 +92,14 @@ impl Budget {
 }
 
 impl Claim {
+    /// Counts an empty claim with the others that one task holds at the same time, for which it would wait in vain.
+    #[must_use]
+    pub fn part_of(mut self, task: &Owner) -> Claim {
+        assert_eq!(self.bytes, 0, "the task has not counted those bytes");
+        self.task = Some(task.clone());
+        self
+    }
+
     /// The budget that this claim is part of.
     pub fn budget(&self) -> &Budget {
         &self.budget
@@ -107,10 +117,10 @@ impl Claim {
             self.force(bytes);
             return Ok(());
         }
-        if bytes > *capacity {
+        let more = bytes - self.bytes;
+        if self.task.as_ref().map_or(bytes, |Owner(held)| held.load(Relaxed).saturating_add(more)) > *capacity {
             return Err(Exhausted::ForGood);
         }
-        let more = bytes - self.bytes;
         let share = capacity / MODEST_SHARE;
         let is_modest = self.owner.as_ref().is_some_and(|Owner(held)| held.load(Relaxed) + more <= share);
         let limit = capacity.saturating_add(if is_modest { share } else { 0 });
@@ -150,7 +160,7 @@ impl Claim {
     }
 
     fn note_size(&mut self, bytes: usize) {
-        if let Some(Owner(held)) = &self.owner {
+        for Owner(held) in self.owner.iter().chain(&self.task) {
             held.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
         }
         self.bytes = bytes;
@@ -176,6 +186,17 @@ mod tests {
         claims[2].force(5);
         assert_eq!(claims[3].resize(20), Ok(()));
         assert_eq!(budget.claim_for(&Owner::default()).resize(1), Err(Exhausted::ForNow));
+    }
+
+    #[test]
+    fn lone_select_is_told_to_retry() {
+        let (budget, task) = (Budget::new(100), Owner::default());
+        let [mut read, mut computed] = [(); 2].map(|()| budget.claim().part_of(&task));
+        let mut other = budget.claim();
+        assert_eq!((read.resize(60), other.resize(30)), (Ok(()), Ok(())));
+        assert_eq!([40, 41].map(|bytes| computed.resize(bytes)), [Err(Exhausted::ForNow), Err(Exhausted::ForGood)]);
+        drop(read);
+        assert_eq!(computed.resize(70), Ok(()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_delivery::{Interest, Subscription, Version};
 use freshet_gateway::{Gateway, Grant, LiveSql, Result};
-use freshet_plan::{Catalog, Relation, SearchPath, qualified_name};
+use freshet_plan::{Catalog, PUBLIC, Relation, SearchPath, qualified_name};
 use freshet_protocol::PublicEpoch;
 use freshet_sql::{Parameter, Settings, Statement, Subscribe, resolve_name, unqualified_relation};
 
@@ -28,15 +28,27 @@ pub async fn open(
     let newest = gateway.delivery.catalogs().confirmed().await?;
     let (catalog, mut search_path) = (&newest.catalog, settings.search_path());
     let search = Search { gateway, subscribe, newest: &newest, path: search_path.clone() };
+    let asks_for_schema = |query: &Statement| query.words().iter().any(|word| word == "current_schema");
+    if catalog.searched(&search_path)[0] != PUBLIC && subscribe.query.as_ref().is_some_and(asks_for_schema) {
+        let message = "current_schema is not supported in a live query, unless it is public";
+        return Err(refusal("0A000", message).hint("Write the schema's name."));
+    }
     let (mut views, mut wants_snapshot) = (Vec::new(), false);
     if subscribe.query.is_none() {
         views.push(search.name(&subscribe.view)?);
-        wants_snapshot = !search.was_same(&subscribe.view, &views[0]).await;
+        wants_snapshot = !search.were_same(vec![(&subscribe.view, views[0].clone())]).await;
+    } else if let Some(words) =
+        subscribe.query.as_ref().map(Statement::words).filter(|it| it.iter().any(|word| word == "with"))
+    {
+        // It may name several relations, of which it reads only one.
+        let resolved =
+            words.iter().filter_map(|word| Some((&word[..], resolve_name(catalog, &search_path, word).ok()?)));
+        wants_snapshot = !search.were_same(resolved.collect()).await;
     } else if let Some(written) = subscribe.query.as_ref().and_then(unqualified_relation) {
         // The query is bound again after changes of the catalog, and must stay in its schema then.
         let name = search.name(&written)?;
         search_path.0.retain(|schema| qualified_name(schema, &written) == name);
-        wants_snapshot = !search.was_same(&written, &resolve_name(catalog, &search_path, &written)?).await;
+        wants_snapshot = !search.were_same(vec![(&written, resolve_name(catalog, &search_path, &written)?)]).await;
     }
     let live = |query: &Statement| LiveSql {
         name: "query".into(),
@@ -97,8 +109,8 @@ impl Search<'_> {
         }
     }
 
-    /// Whether the path is known to have led to this same name in the catalog of the epoch that she resumes from, if any.
-    async fn was_same(&self, written: &str, name: &str) -> bool {
+    /// Whether the path is known to have led from each written name to the same one at the epoch that she resumes from, if any.
+    async fn were_same(&self, names: Vec<(&str, String)>) -> bool {
         let Some(after) = self.subscribe.after else { return true };
         let sealed = {
             let cluster = self.gateway.uplink.cluster();
@@ -115,6 +127,10 @@ impl Search<'_> {
                 &version.catalog
             }
         };
+        names.iter().all(|(written, name)| self.leads_only_to(then, written, name))
+    }
+
+    fn leads_only_to(&self, then: &Catalog, written: &str, name: &str) -> bool {
         let Ok(resolved) = resolve_name(then, &self.path, written) else { return false };
         let found = then.find(&resolved);
         let earlier = self.candidates(written).take_while(|it| found.is_none() || *it != resolved);

@@ -33,6 +33,11 @@ impl Formula {
     /// In a default, the column that has another random UUID for each row.
     pub const RANDOM_UUID: usize = 1;
 
+    /// Whether its [`Formula::NOW`] is the time of a statement, and not that of its transaction.
+    pub fn reads_statement_time(&self) -> bool {
+        self.sql.to_ascii_lowercase().contains("statement_timestamp()")
+    }
+
     pub fn reads(&self, column: usize) -> bool {
         self.expr.columns().contains(&column)
     }

@@ -32,6 +32,8 @@ pub struct Environment<'a> {
     pub random_uuid: fn() -> Value,
     /// `statement_timestamp()`, unless the statement is its transaction's first, for which that is `now()`.
     pub statement_time: Option<Timestamp>,
+    /// Whether a statement that was planned has asked for that.
+    pub reads_statement_time: Cell<bool>,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
     pub evaluate: &'a Evaluate<'a>,
 }
@@ -48,6 +50,7 @@ impl Default for Environment<'_> {
             latest_past: Cell::default(),
             now: Timestamp(0),
             statement_time: None,
+            reads_statement_time: Cell::default(),
             random_uuid: || Value::Null,
             evaluate: &|_| Err(Error::unsupported("recursion")),
         }

@@ -155,6 +155,8 @@ struct Transaction {
     has_touched_rows: bool,
     /// Oldest first.
     savepoints: VecDeque<Savepoint>,
+    /// Whether it has had more than are kept.
+    has_lost_savepoints: bool,
     /// See [`Settings::changes`].
     changes: usize,
     /// Under `REPEATABLE READ`, the epoch that its first query or write read.
@@ -187,6 +189,7 @@ impl Settings {
     /// Carries out a statement. Committing or undoing the transaction's changes is up to the caller.
     pub fn apply(&mut self, control: &Control) -> Result<()> {
         let find = |name: &String| self.transaction.savepoints.iter().rposition(|savepoint| savepoint.name == *name);
+        let unknown = |name| Condition::UNDEFINED_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist"));
         match control {
             Control::Set(assignments) | Control::Begin(assignments) => {
                 for assignment in assignments.iter() {
@@ -197,7 +200,10 @@ impl Settings {
             Control::DiscardAll if self.is_in_transaction() => {
                 return Err(Condition::ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
             }
-            Control::ResetAll | Control::DiscardAll => self.session_to_change().clear(),
+            Control::ResetAll | Control::DiscardAll => {
+                self.session_to_change().clear();
+                self.local.retain(|name, _| TRANSACTION_MODES.contains(&name.as_str()));
+            }
             Control::Commit => _ = self.end_transaction(),
             Control::Rollback => self.roll_back(),
             Control::Savepoint(name) => {
@@ -213,16 +219,16 @@ impl Settings {
                 });
                 if savepoints.len() > SAVEPOINTS_MAX {
                     savepoints.pop_front();
+                    self.transaction.has_lost_savepoints = true;
                 }
             }
-            Control::Release(name) => {
-                if let Some(position) = find(name) {
-                    self.transaction.savepoints.truncate(position);
-                }
-            }
+            Control::Release(name) => match find(name) {
+                Some(position) => self.transaction.savepoints.truncate(position),
+                None if self.transaction.has_lost_savepoints => {}
+                None => return Err(unknown(name)),
+            },
             Control::RollbackTo(name) => {
-                let unknown = || Condition::UNDEFINED_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist"));
-                let position = find(name).ok_or_else(unknown)?;
+                let position = find(name).ok_or_else(|| unknown(name))?;
                 self.transaction.savepoints.truncate(position + 1);
                 let Savepoint { session, local, changes, stretch, .. } = self.transaction.savepoints[position].clone();
                 self.undo_from(stretch);

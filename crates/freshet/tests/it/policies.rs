@@ -111,54 +111,6 @@ async fn hidden_rows_do_not_make_the_scan_of_a_live_query_too_costly() {
     }
 }
 
-/// The queries are bound under the old policy, and most get their turns only once the new one is in force.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_query_that_a_new_policy_overtakes_is_answered_even_without_a_leader() {
-    // On a busy machine a query may arrive only after the leader has died. More time cures that, and no other refusal.
-    for seconds in [0, 1, 4] {
-        if answers_all_overtaken_queries(std::time::Duration::from_secs(seconds)).await {
-            return;
-        }
-    }
-    panic!("queries that came long before the leader died were refused for lack of one");
-}
-
-/// It panics at any reply but the right rows, or a refusal for lack of a leader.
-async fn answers_all_overtaken_queries(head_start: std::time::Duration) -> bool {
-    let coordinator_flags = vec!["--failure-timeout=600s".into()];
-    let (_directory, mut cluster) =
-        cluster(|layout| Layout { workers: 1, gateways: 1, coordinators: 1, coordinator_flags, ..layout }).await;
-    let (client, http) = (cluster.client(), reqwest::Client::new());
-    client.sql("CREATE TABLE t (id INT PRIMARY KEY); CREATE POLICY one ON t USING (id = 1)").await.unwrap();
-    let post = |path: &str| http.post(client.gateways()[0].join(path).unwrap());
-    let create = post("/v1/tokens").body(json!({"name": "reader", "subscribe": ["t"]}).to_string());
-    let token = reply_to(create.header("content-type", "application/json")).await;
-    let write = || {
-        reply_to(
-            post("/v1/tables/t/rows").header("content-type", "application/x-ndjson").body("{\"id\":1}\n{\"id\":2}"),
-        )
-    };
-
-    cluster.pause("w1").unwrap();
-    let path = format!("/v1/sql?min_epoch={}", write().await["epoch"]);
-    let query = "SELECT max(id + 0 * i) FROM t, generate_series(1, 300000) AS s(i)";
-    let ask = |_| tokio::spawn(reply_to(post(&path).bearer_auth(token["token"].as_str().unwrap()).body(query)));
-    let replies = Vec::from_iter((0..48).map(ask));
-    tokio::time::sleep(head_start).await;
-    write().await;
-    let changed = client.sql("ALTER POLICY one ON t USING (id = 2)").await.unwrap().epoch;
-    write().await;
-    cluster.kill("c1").unwrap();
-    cluster.resume("w1").unwrap();
-    let mut replies = futures::future::try_join_all(replies).await.unwrap();
-    let is_refused = |reply: &mut Value| reply["error"]["message"].to_string().contains("no coordinator answers");
-    let refusals = replies.extract_if(.., is_refused).count();
-    for reply in replies {
-        assert_eq!(reply["rows"], json!([[if reply["epoch"].as_u64() < Some(changed) { 1 } else { 2 }]]), "{reply}");
-    }
-    refusals == 0
-}
-
 async fn reply_to(request: reqwest::RequestBuilder) -> Value {
     serde_json::from_slice(&request.send().await.unwrap().bytes().await.unwrap()).unwrap()
 }

@@ -258,7 +258,7 @@ impl Gateway {
         let given =
             given.ok_or_else(|| Error::new(Kind::Unauthorized, "unauthorized", "this gateway needs a token"))?;
         if let (Some(verifier), Some(token)) = (&self.access.jwt, secret.filter(|secret| secret.contains('.'))) {
-            return self.authenticate_claims(verifier.verify(token, self.access.clock.calendar()).await?).await;
+            return self.authenticate_claims(verifier.verify(token, self.calendar().await?).await?).await;
         }
         let mut bearer = None;
         if secret.is_some_and(|secret| secret.starts_with(SECRET_PREFIX)) {
@@ -268,7 +268,16 @@ impl Gateway {
             }
         }
         let wrong = || Error::new(Kind::Unauthorized, "unauthorized", "the token is wrong, or has been revoked");
-        bearer.ok_or_else(wrong)?.admit(None)
+        let bearer = bearer.ok_or_else(wrong)?;
+        if bearer.expires.is_some() {
+            self.calendar().await?;
+        }
+        bearer.admit(None)
+    }
+
+    /// The time by which tokens expire, once it no longer rests on this machine's clock alone.
+    async fn calendar(&self) -> Result<Timestamp> {
+        self.stamp().await.map(|_| self.access.clock.calendar())
     }
 
     async fn authenticate_claims(&self, claims: Arc<Claims>) -> Result<Grant> {
@@ -319,7 +328,7 @@ impl Gateway {
             return Err(Error::new(Kind::Invalid, "invalid_name", message));
         }
         let secret = format!("{SECRET_PREFIX}{:032x}", rand::random::<u128>());
-        let now = self.access.clock.calendar();
+        let now = self.calendar().await?;
         // All clocks may be ahead for a while, and a deleted token would not come back with them.
         let surely_past = now.min(self.uplink.now());
         let (digest, expires) = (digest(&secret), lifetime.map(|lifetime| now + lifetime));

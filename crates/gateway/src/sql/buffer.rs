@@ -292,12 +292,13 @@ impl Overlay {
             (Some(writes), None) => writes.batches(Operation::Insert, &types).collect(),
             (None, _) => Vec::new(),
         };
-        let Some(expiry) = &self.table.expiry else { return rows };
-        let unexpired = |rows: Batch| {
-            let (times, _) = Program::compile(&expiry.time).evaluate(&rows.columns, rows.len());
-            let lasts = |row| !matches!(value_at(&times, row), Value::Int(time) if time < self.now.0);
-            rows.filter(&BooleanArray::from(Vec::from_iter((0..rows.len()).map(lasts))))
-        };
-        rows.into_iter().map(unexpired).collect()
+        rows.into_iter().map(|rows| unexpired(&self.table, rows, self.now)).collect()
     }
+}
+
+pub(super) fn unexpired(table: &Table, rows: Batch, now: Timestamp) -> Batch {
+    let Some(expiry) = &table.expiry else { return rows };
+    let (times, _) = Program::compile(&expiry.time).evaluate(&rows.columns, rows.len());
+    let lasts = |row| !matches!(value_at(&times, row), Value::Int(time) if time < now.0);
+    rows.filter(&BooleanArray::from(Vec::from_iter((0..rows.len()).map(lasts))))
 }

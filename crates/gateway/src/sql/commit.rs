@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 
 use super::buffer::{Expected, TableWrites};
 use super::locks::LockGuard;
-use super::schema::Scope;
+use super::schema::{Schema, Scope};
 use super::select::patiently;
 use super::stored::{KeySet, types_of};
 use super::transaction::check_unaltered;
@@ -76,6 +76,25 @@ struct Discarded {
     read: Epoch,
 }
 
+impl Discarded {
+    /// `sources` is as the transaction has them. It fails if the DDL may discard a table that has taken the place of one of them.
+    fn among(sources: BTreeMap<TableId, (Epoch, String)>, schema: &Schema) -> Result<Vec<Discarded>> {
+        let (stored, mut discarded) = (&schema.stored.catalog.tables, Vec::new());
+        for (id, (read, name)) in sources {
+            // The successor of a table that is gone may have been renamed since.
+            let mut others =
+                stored.iter().filter(|(other, it)| **other != id && (it.name == name || !stored.contains_key(&id)));
+            if others.any(|(other, _)| schema.discards(*other)) {
+                return Err(altered(&name));
+            }
+            if stored.contains_key(&id) && schema.discards(id) {
+                discarded.push(Discarded { id, name, read });
+            }
+        }
+        Ok(discarded)
+    }
+}
+
 impl Session {
     /// Ends the transaction, which is rolled back if this fails or is dropped.
     pub(super) async fn commit(&mut self) -> Result<()> {
@@ -98,15 +117,8 @@ impl Session {
                 self.gateway.delivery.catalogs().confirmed().await?;
             }
             parts.iter().try_for_each(|part| self.grant.may_ingest(&part.table.name))?;
-            let discarded = |(id, read)| {
-                let schema = own.as_ref().filter(|schema| schema.stored.catalog.tables.contains_key(&id))?;
-                schema.discards(id).then(|| Discarded {
-                    id,
-                    name: schema.stored.catalog.tables[&id].name.clone(),
-                    read,
-                })
-            };
-            let discarded = transaction.sources.into_iter().filter_map(discarded).collect();
+            let discarded =
+                own.as_ref().map_or(Ok(Vec::new()), |schema| Discarded::among(transaction.sources, schema))?;
             let ddl = transaction.ddl.zip(own.as_ref());
             let ddl = ddl.map(|(ddl, schema)| (ddl.statements().cloned().collect(), Scope::of(&ddl, schema).into()));
             self.apply(running, ddl, parts, discarded, settings.snapshot()).await?;

@@ -1,7 +1,7 @@
 //! `COPY FROM`: a write whose rows the front end receives and decodes.
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Column, Op, Plan, Relation, Table};
+use freshet_plan::{Column, Formula, Op, Plan, Relation, Table};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
@@ -66,6 +66,8 @@ impl Session {
         let table = &catalog.tables[&id];
         let columns = named_columns(table, columns)?;
         let now = self.begin_write(&running, &schema).await?;
+        let mut timed = table.constraints.defaults.values().filter(|default| default.reads(Formula::NOW));
+        let now = if timed.all(Formula::reads_statement_time) { self.gateway.stamp().await? } else { now };
         drop(running);
         let omitted = table
             .live_columns()

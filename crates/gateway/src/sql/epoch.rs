@@ -92,9 +92,11 @@ impl Reading<'_> {
     }
 
     /// An epoch with all answered statements. If the cluster has rested after it, the gateway must have heard until when.
+    /// That is not asked of a view that may fall behind, whose time is its own.
     async fn present(&self) -> Sealed {
         let mut at = self.after_statements().await;
-        while self.needs_time && at.may_rest {
+        let keeps_pace = self.routes.iter().all(|route| route.teams().any(|team| team.is_default()));
+        while self.needs_time && keeps_pace && at.may_rest {
             let has_rested = |cluster: &Cluster| {
                 let has_rested = cluster.has_rested_after(at.epoch);
                 (has_rested || cluster.sealed_epoch() > Some(at.epoch)).then_some(has_rested)
@@ -200,11 +202,11 @@ fn changed_relations(bound: &Version, newest: &Version, running: &Running) -> BT
             if let Relation::View(id) = relation { catalog.views.get(&id).map(|it| it.definition.named) } else { None };
         catalog.defined_in(relation).map(|it| (it, named, obeys_policies && catalog.derives_from_protected(relation)))
     };
-    // A commit reads the tables to which it has just staged more columns.
+    // A commit reads the keyed tables to which it has just staged more columns. A slice can't be read without all of its own.
     let has_only_grown = |relation: Relation| {
         let Relation::Table(id) = relation else { return false };
         let added = now.tables.get(&id).and_then(|table| table.columns.strip_prefix(&then.tables[&id].columns[..]));
-        !obeys_policies && added.is_some_and(|added| !added.is_empty())
+        !obeys_policies && then.tables[&id].key.is_some() && added.is_some_and(|added| !added.is_empty())
     };
     // A namesake in another schema may come first on the search path.
     let new_names = relations(now).filter(|(_, name)| bound.find(name).is_none() && newest.find(name).is_some());

@@ -35,6 +35,7 @@ mod stored;
 mod swap;
 pub(crate) mod teams;
 mod threads;
+mod timed;
 mod transaction;
 mod visible;
 mod write;
@@ -357,7 +358,13 @@ impl Session {
                 catalog.resolve_views(plan);
                 catalog.check_copied(plan)?;
             }
-            Ok((command, named, environment.reads_claims.get(), environment.latest_past.get()))
+            Ok((
+                command,
+                named,
+                environment.reads_claims.get(),
+                environment.latest_past.get(),
+                environment.reads_statement_time.get(),
+            ))
         };
         self.transaction.check_unaltered(&version.catalog)?;
         let own_time = if self.transaction.now.is_some() { Some(gateway.stamp().await?) } else { None };
@@ -367,11 +374,12 @@ impl Session {
             _ => {}
         }
         let times = (self.transaction.now.unwrap_or_default(), own_time);
-        let ((command, named, reads_claims, latest_past), settings) =
+        let ((command, named, reads_claims, latest_past, reads_own_time), settings) =
             running.compute(move || in_session(&grant, settings, times, bind)).await?;
         self.lend_now(running, schema, &command, own_time.is_none());
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
-            self.check_history(schema, plan, latest_past <= own_time)?;
+            // A materialized view that the transaction has made is not bound again, and may read any time.
+            self.check_history(schema, plan, latest_past <= own_time && self.transaction.ddl.is_none())?;
             self.check_readable(schema, plan).await?;
             self.check_plain_views(schema, named)?;
         }
@@ -380,7 +388,7 @@ impl Session {
                 if self.transaction.needs_newest && tag == "SELECT" && self.settings.snapshot().is_none() {
                     self.sync().await?;
                 }
-                self.note_footprint(running, schema, &select.plan);
+                self.note_footprint(running, schema, &select.plan, own_time.filter(|_| reads_own_time));
                 let by_claims =
                     if reads_claims { select::stored_sources(&select.plan, version) } else { Default::default() };
                 let rows = match tag {
@@ -394,9 +402,10 @@ impl Session {
                 self.settings.take_values(settings);
                 rows
             }
-            Command::Write(write) => {
+            Command::Write(mut write) => {
                 self.settings.check_writable(tag)?;
                 refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
+                timed::guard_stamped_keys(running, schema, &mut write);
                 if !self.is_alone() {
                     return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
                 }
@@ -442,6 +451,7 @@ fn in_session<T>(
         reader: grant.reader().unwrap_or_default(),
         reads_claims: Default::default(),
         latest_past: Default::default(),
+        reads_statement_time: Default::default(),
         now,
         statement_time,
         random_uuid: freshet_formats::random_uuid,

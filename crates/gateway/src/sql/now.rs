@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use arrow::array::BooleanArray;
 use arrow::compute::kernels::zip::zip;
+use freshet_delivery::Route;
 use freshet_formats::{Violation, default_values};
 use freshet_plan::{Catalog, Formula, Plan, Relation, Table};
 use freshet_protocol::{Epoch, Timestamp};
@@ -26,11 +27,15 @@ use super::buffer::TableWrites;
 use super::schema::Schema;
 use super::select::{patiently, stored_sources};
 use super::snapshot::follows_clock;
+use super::timed::timed_columns;
 use super::write::relations_read;
 use super::{Running, Session};
 use crate::ingest::encode_keys;
 use crate::rest::{changes_with_time, reads_now};
-use crate::{Gateway, Result};
+use crate::{Error, Gateway, Result};
+
+/// A new leader whose only two clocks disagree takes 10 s to settle the time.
+const TIME_WAIT_MAX: std::time::Duration = std::time::Duration::from_secs(15);
 
 /// The latest times that this gateway has taken from the clock.
 #[derive(Default)]
@@ -41,9 +46,12 @@ pub(super) struct Stamps {
 }
 
 impl Gateway {
-    /// The cluster's time. Each call gives a later one.
-    pub(super) async fn stamp(&self) -> Result<Timestamp> {
-        let reached = patiently("the cluster's time", self.uplink.until(|_| self.uplink.clock().reached())).await?;
+    /// The cluster's time, for whatever is stored. Each call gives a later one. It waits until a leader has told that time,
+    /// since this machine's clock may be wrong.
+    pub async fn stamp(&self) -> Result<Timestamp> {
+        let told = tokio::time::timeout(TIME_WAIT_MAX, self.uplink.until(|_| self.uplink.clock().reached())).await;
+        let reached =
+            told.map_err(|_| Error::unavailable("no coordinator has told this gateway the cluster's time yet"))?;
         let taken = &self.sql.stamps.taken;
         taken.fetch_max(reached.0, Relaxed);
         Ok(Timestamp(taken.fetch_add(1, Relaxed) + 1))
@@ -82,11 +90,16 @@ impl Session {
         let catalog = &schema.stored.catalog;
         let read = || stored_sources(plan, &schema.stored).into_iter().map(|(source, _)| source);
         let is_query = running.statement().get().is_some_and(|it| it.tag() == "SELECT");
+        // A view that may fall behind has a time of its own, and a query need not wait for that to catch up.
+        let keeps_pace = read().all(|it| Route::of(catalog, it).teams().any(|team| team.is_default()));
         let time = match running.now().get() {
             _ if self.settings.snapshot().is_some() => return Ok(Epoch(0)),
             Some(now) if has_view_over_now(catalog, read().map(Relation::from)) => *now,
             // A write need not wait for rows to expire, since the commit checks that.
             Some(now) if is_query && reads_now(plan) && read().any(|it| follows_clock(catalog, it)) => *now,
+            _ if !keeps_pace => return Ok(Epoch(0)),
+            // Once its client knows the time, no gateway may give an earlier one, and no history may still change before it.
+            Some(now) if is_query && timed_columns(plan).contains(&true) => *now,
             // The epoch's time becomes `now()`, which must not go back.
             None if reads_now(plan) || self.settings.is_repeatable_read() && !self.is_alone() => {
                 Timestamp(self.gateway.sql.stamps.shown.load(Relaxed))

@@ -28,17 +28,24 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Footprint {
     /// Only those that can be followed, which an append-only table can't.
     sources: Vec<Source>,
-    /// Its `now()`, if it has read that of its transaction.
+    /// The time that it has read, unless it has taken that from its epoch.
     now: Option<Timestamp>,
     sees_own_changes: bool,
 }
 
 impl Session {
-    pub(super) fn note_footprint(&mut self, running: &Running, schema: &Schema, plan: &Plan) {
+    /// `own_time` is its `statement_timestamp()`, if it has read one.
+    pub(super) fn note_footprint(
+        &mut self,
+        running: &Running,
+        schema: &Schema,
+        plan: &Plan,
+        own_time: Option<Timestamp>,
+    ) {
         let is_append_only = |it: &Source| matches!(it, Source::Table(id) if schema.catalog().tables[id].key.is_none());
         self.footprint = Footprint {
             sources: sources(plan).into_iter().map(|(source, _)| source).filter(|it| !is_append_only(it)).collect(),
-            now: running.now().get().copied().filter(|_| reads_now(plan)),
+            now: own_time.or(running.now().get().copied().filter(|_| reads_now(plan))),
             sees_own_changes: !self.overlays(running, schema, plan).is_empty(),
         };
     }

@@ -29,7 +29,6 @@ use super::select::{sources, stored_sources};
 use super::write::tables_behind;
 use super::{Rows, Running, Session};
 use crate::ingest::hash_key;
-use crate::rest::reads_now;
 use crate::{Error, Result};
 
 /// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
@@ -125,10 +124,18 @@ pub(super) struct KeptSnapshot {
 
 impl KeptSnapshot {
     fn check_unreplaced(&self, read: impl IntoIterator<Item = Relation>, now: &Catalog) -> Result<()> {
-        match read.into_iter().any(|it| self.may_be_successor(it, now)) {
-            true => Err(out_of_date("replaced or truncated something that it reads")),
+        match read.into_iter().any(|it| self.may_be_successor(it, now) || self.has_replaced_column(it, now)) {
+            true => Err(out_of_date("replaced or truncated something that it uses")),
             false => Ok(()),
         }
+    }
+
+    /// Whether it is a table in which a column has taken another's name.
+    fn has_replaced_column(&self, relation: Relation, now: &Catalog) -> bool {
+        let Relation::Table(id) = relation else { return false };
+        let Some((then, now)) = self.first.catalog.tables.get(&id).zip(now.tables.get(&id)) else { return false };
+        let mut left = then.live_columns().filter(|(at, column)| now.columns[*at].name != column.name);
+        left.any(|(_, old)| now.columns.iter().any(|column| column.name == old.name))
     }
 
     /// Whether others may have put the relation in the place of one that the transaction knows. `TRUNCATE` and
@@ -163,7 +170,8 @@ impl Session {
     pub(super) fn present(&self) -> Timestamp {
         let cluster = self.gateway.uplink.cluster();
         let newest = cluster.newest().unwrap_or_default();
-        let time = cluster.current_until(&newest).max(self.gateway.uplink.now() - PRESENT_AGE_MAX);
+        let least = self.gateway.uplink.clock().reached().map(|it| it - PRESENT_AGE_MAX).unwrap_or_default();
+        let time = cluster.current_until(&newest).max(least);
         self.snapshot().map_or(time.max(self.transaction.now.unwrap_or_default()), |(_, kept)| kept.moment.now(time))
     }
 
@@ -205,6 +213,12 @@ impl Session {
         kept.check_unreplaced(schema.catalog().relations_behind(named).into_iter().filter(is_plain), stored)
     }
 
+    /// Fails if a write would replace rows of a table that others have put in the place of the snapshot's.
+    pub(super) fn check_same_target(&self, schema: &Schema, id: TableId) -> Result<()> {
+        let (Some((_, kept)), stored) = (self.snapshot(), &schema.stored.catalog) else { return Ok(()) };
+        kept.check_unreplaced(stored.tables.get(&id).filter(|it| it.key.is_some()).map(|_| Relation::Table(id)), stored)
+    }
+
     /// As [`Session::select`], but the first query of a transaction takes its snapshot, if it is to have one.
     pub(super) async fn query(
         &mut self,
@@ -223,12 +237,12 @@ impl Session {
         self.keep_snapshot(version, &moment, self.gateway.delivery.visible().epoch);
         let pinned = if self.settings.is_in_transaction() { unskipped_epoch(&self.gateway.uplink).await } else { None };
         let min_epoch = pinned.as_ref().map_or(min_epoch, |at| at.epoch.max(min_epoch));
-        let reads_nothing = sources(&select.plan).is_empty() && pinned.is_none();
+        // A query that reads nothing would have the epoch of the default team, which may be far behind the other teams.
+        let is_free = sources(&select.plan).is_empty() && !self.is_alone();
+        let pinned = pinned.or_else(|| self.gateway.uplink.cluster().newest().filter(|_| is_free));
         let overlays = self.overlays(running, schema, &select.plan);
         let rows = running.select(version, (select, overlays), min_epoch, pinned, Some(&moment)).await?;
-        // A query that reads nothing has the epoch of the default team, which may be far behind the other teams.
-        let newest = self.gateway.uplink.cluster().sealed_epoch().filter(|_| reads_nothing);
-        let epoch = rows.epoch.max(newest.unwrap_or_default());
+        let epoch = rows.epoch;
         self.keep_snapshot(version, &moment, epoch);
         moment.fixed.get_or_init(|| ());
         self.transaction.now.get_or_insert(moment.now(Timestamp::default()));
@@ -289,7 +303,7 @@ impl Session {
             return Err(conflict("rows may have passed their retention since the snapshot"));
         }
         if rows.epoch != epoch && read.iter().any(|source| follows_clock(&version.catalog, *source)) {
-            return Err(conflict("since the snapshot, something that depends on now() has moved on"));
+            return Err(conflict("since the snapshot, something that depends on now() or a watermark has moved on"));
         }
         if rows.epoch != epoch && !tables.is_empty() {
             let keys = OptionFuture::from(lookup.map(|lookup| keys_read(running, version, lookup, rows.epoch))).await;
@@ -303,10 +317,14 @@ impl Session {
     }
 }
 
-/// Whether a relation can change without a write, as by `now()`, an expiry or an idle watermark.
+/// Whether a relation can change without a write, as by `now()`, an expiry or an idle watermark. A window also closes
+/// only after the epoch whose write has moved the watermark.
 pub(super) fn follows_clock(catalog: &Catalog, source: Source) -> bool {
+    fn has_clock(plan: &Plan) -> bool {
+        matches!(plan.op, Op::Now | Op::Closed(_)) || plan.inputs.iter().any(has_clock)
+    }
     catalog.relations_behind([source.into()]).into_iter().any(|relation| match relation {
-        Relation::View(id) => catalog.views[&id].materialized.as_ref().is_some_and(|view| reads_now(&view.plan)),
+        Relation::View(id) => catalog.views[&id].materialized.as_ref().is_some_and(|view| has_clock(&view.plan)),
         Relation::Table(id) => {
             let table = &catalog.tables[&id];
             table.expiry.is_some()

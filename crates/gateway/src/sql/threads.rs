@@ -85,6 +85,7 @@ pub struct Running(Arc<Shared>, Grant);
 struct Shared {
     gateway: Gateway,
     spent_micros: AtomicU64,
+    memory: Owner,
     _slot: QuerySlot,
     statement: std::sync::OnceLock<freshet_sql::Statement>,
     now: std::sync::OnceLock<freshet_protocol::Timestamp>,
@@ -107,6 +108,7 @@ impl Gateway {
             Arc::new(Shared {
                 gateway: self.clone(),
                 spent_micros: 0.into(),
+                memory: Owner::default(),
                 _slot,
                 statement: Default::default(),
                 now: Default::default(),
@@ -152,7 +154,7 @@ impl Running {
 
     /// An empty claim on the memory for statements.
     pub fn claim(&self) -> Claim {
-        self.threads().memory.claim_for(&self.shares().memory)
+        self.threads().memory.claim_for(&self.shares().memory).part_of(&self.0.memory)
     }
 
     pub(super) fn shares(&self) -> &Shares {

@@ -15,7 +15,7 @@ use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::{Control, Statement, Write};
 
-use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites};
+use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites, unexpired};
 use super::commit::altered;
 use super::schema::{Ddl, Schema};
 use super::select::sources;
@@ -33,11 +33,12 @@ pub(super) struct Transaction {
     /// One for each change that [`freshet_sql::Settings::changes`] counts.
     steps: Vec<Step>,
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
-    /// The stored tables that its writes were computed from, each with the epoch of the first such read.
-    pub sources: BTreeMap<TableId, Epoch>,
+    /// The stored tables that its writes were computed from, each with the epoch of the first such read, and its name then.
+    pub sources: BTreeMap<TableId, (Epoch, String)>,
     pub ddl: Option<Ddl>,
     /// See [`super::now`].
     pub now: Option<Timestamp>,
+    pub copied: BTreeMap<TableId, super::timed::ChosenBy>,
     /// The epoch that its queries are to read, while that has the newest catalog and the workers keep it.
     pub pinned: Option<freshet_protocol::gateway::Sealed>,
     /// After an error within `BEGIN`, it can only be rolled back.
@@ -205,8 +206,10 @@ impl Session {
 
     /// Notes that a write has been computed from a table as it was at this epoch.
     pub(super) fn note_source(&mut self, schema: &Schema, source: TableId, epoch: Epoch) {
-        if schema.stored.catalog.tables.contains_key(&source) && !self.transaction.sources.contains_key(&source) {
-            self.transaction.sources.insert(source, epoch);
+        if let Some(table) = schema.stored.catalog.tables.get(&source)
+            && !self.transaction.sources.contains_key(&source)
+        {
+            self.transaction.sources.insert(source, (epoch, table.name.clone()));
             self.note(Step::Source(source));
         }
     }
@@ -247,9 +250,11 @@ impl Session {
         for source in tables_behind(&schema.stored.catalog, relations_read(&write)) {
             self.note_source(schema, source, rows.epoch);
         }
+        self.check_copied_in_time(schema, &write, rows.epoch)?;
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);
         }
+        self.check_timed_keys(running, table, (&write, &rows.batches)).await?;
         let expectations = match table.key {
             Some(_) => self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?,
             None => None,
@@ -311,13 +316,13 @@ impl Session {
         })
     }
 
-    /// A table whose history the plan reads, and which the transaction has written or given that history. A version begins
+    /// A table whose history the plan reads, and which the transaction has written, made anew or given that history. A version begins
     /// at the time of its commit, which nobody knows yet. So a write does not matter if each time that is read `is_past`.
     pub(super) fn uncommitted_history<'a>(&self, schema: &'a Schema, plan: &Plan, is_past: bool) -> Option<&'a str> {
         sources(plan).into_iter().find_map(|(source, _)| {
             let Source::Late(id) = source else { return None };
             let table = schema.catalog().tables.get(&id).filter(|table| table.history.is_some())?;
-            let is_new = schema.stored.catalog.tables.get(&id).is_some_and(|stored| stored.history.is_none());
+            let is_new = schema.stored.catalog.tables.get(&id).is_none_or(|stored| stored.history.is_none());
             (is_new || !is_past && self.transaction.tables.contains_key(&id)).then_some(&table.name[..])
         })
     }
@@ -357,8 +362,8 @@ impl Session {
         let sees_past_own_rows = write.omitted.is_empty()
             && (snapshot.is_some() || tables_behind(&schema.stored.catalog, views).contains(&id));
         let (of_table, batches, omitted) = (table.clone(), batches.to_vec(), write.omitted.clone());
-        let own = self.transaction.tables.get(&id).cloned();
-        let keys = move || keys_to_read(&of_table, &batches, &omitted, own.as_deref(), sees_past_own_rows);
+        let (own, now) = (self.transaction.tables.get(&id).cloned(), self.present());
+        let keys = move || keys_to_read(&of_table, &batches, &omitted, (own.as_deref(), now), sees_past_own_rows);
         let keys = Arc::new(running.compute(keys).await?);
         if keys.is_empty() || !schema.stored.catalog.tables.contains_key(&id) {
             return Ok(None);
@@ -381,13 +386,14 @@ fn keys_to_read(
     table: &Table,
     batches: &[Batch],
     omitted: &[usize],
-    own: Option<&TableWrites>,
+    (own, now): (Option<&TableWrites>, Timestamp),
     sees_past_own_rows: bool,
 ) -> Result<KeySet> {
     let mut keys = keys_of(table, batches);
     let Some(own) = own else { return Ok(keys) };
     if !omitted.is_empty() {
         for rows in own.rows_of(keys.iter().map(|key| &key[..]), &types_of(table)) {
+            let rows = unexpired(table, rows, now);
             if let Some(column) = omitted.iter().find(|at| rows.columns[**at].null_count() < rows.len()) {
                 return Err(would_erase(table, *column));
             }

@@ -167,6 +167,7 @@ impl Session {
         (write, given): (&Write, Option<Vec<Batch>>),
         min_epoch: Epoch,
     ) -> Result<Computed> {
+        self.check_same_target(schema, write.table)?;
         let (table, plan) = (&schema.catalog().tables[&write.table], &write.plan);
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
         let mut memory = running.claim();

@@ -181,6 +181,7 @@ impl Step {
             Function::Named(name) if name == "least" => choice::least,
             Function::Named(name) if name == "nullif" => choice::null_if,
             Function::Named(name) if name == "array" => make_array,
+            Function::Named(name) if name == "array_cat or either" => concatenate_arrays,
             Function::Compare(comparison) => return Self::Compare(*comparison),
             Function::Concerns(bits) => return Self::HasBits(*bits),
             Function::Cast => return Self::Strict(cast::cast, Memo::new()),
@@ -201,6 +202,17 @@ fn make_array(args: Vec<Operand>, len: usize) -> Operand {
     let columns: Vec<_> = args.iter().map(|arg| arg.expanded(len)).collect();
     let rows = Codec::rows(&vec![args[0].ty; args.len()]).encode(&columns, len);
     Operand::new(Arc::new(BinaryArray::from_iter_values(rows.iter())), ty).inherit(args)
+}
+
+/// A NULL counts as an empty array, unless both are NULL.
+fn concatenate_arrays(args: Vec<Operand>, len: usize) -> Operand {
+    let columns: Vec<_> = args.iter().map(|arg| arg.expanded(len)).collect();
+    let [left, right] = [0, 1].map(|at| arrow::array::AsArray::as_binary::<i32>(&columns[at]));
+    if left.iter().chain(right).flatten().map(<[u8]>::len).sum::<usize>() > bulk::TEXT_BYTES_MAX {
+        return Operand::overflowed(args[0].ty, len);
+    }
+    let both = left.iter().zip(right).map(|(a, b)| a.or(b).map(|_| [a, b].map(Option::unwrap_or_default).concat()));
+    Operand::new(Arc::new(BinaryArray::from_iter(both)), args[0].ty).inherit(args)
 }
 
 /// The values of a subexpression for a batch, and the rows for which it failed.

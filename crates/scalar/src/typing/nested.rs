@@ -87,7 +87,16 @@ fn concatenate(a: Expr, b: Expr) -> Result<Expr> {
     if both.iter().any(is_item) {
         return Ok(call("array_cat", both.iter().map(or_empty).collect::<Result<_>>()?, ty));
     }
+    // The form below repeats its arguments, so a chain of it would double with each link.
+    if both.iter().any(has_concatenation) {
+        return Ok(Expr::call(Function::Named("array_cat or either".to_owned()), both, ty));
+    }
     resolve("coalesce", [vec![call("array_cat", both.clone(), ty)], both].concat())
+}
+
+fn has_concatenation(expr: &Expr) -> bool {
+    let ExprKind::Call(function, args) = &expr.kind else { return false };
+    matches!(function, Function::Named(name) if name == "array_cat") || args.iter().any(has_concatenation)
 }
 
 /// Applies `value` to the array's length. The result is NULL if `dimension` is not 1, or if the array is empty.

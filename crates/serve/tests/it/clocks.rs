@@ -148,3 +148,19 @@ async fn a_leader_whose_clock_is_ahead_empties_no_window() {
     assert_eq!(cluster.select("SELECT * FROM recent", epoch).await, json!([[1]]));
     assert!(problem(&cluster, "clocks").await.contains("the leader is 86400 s ahead"));
 }
+
+/// Also `gateway_ahead_loses_renewed_row`.
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_ahead_stamps_its_own_time() {
+    let mut cluster = Cluster::start(
+        "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT now()) WITH (ttl_expiration_expression = $$at + INTERVAL '24 s'$$)",
+    )
+    .await;
+    let (origin, at) = (Clock::System.now() + Duration::from_secs(28), tokio::time::Instant::now());
+    let ahead = cluster.add_gateway(|options| options.clock = Clock::Simulated { origin, at }).await;
+    connected(&cluster, ahead).await;
+    let (_, receipt) = cluster.post(ahead, "/v1/tables/t/rows", "text/csv", "id\n1\n").await;
+    assert_eq!(cluster.select("SELECT at <= now() FROM t", receipt["epoch"].as_u64().unwrap()).await, json!([[true]]));
+    let reply = cluster.client(ahead).sql("INSERT INTO t (id) VALUES (2); SELECT max(id) FROM t").await.unwrap();
+    assert_eq!(json!(reply.rows), json!([[2]]));
+}

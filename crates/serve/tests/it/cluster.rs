@@ -141,6 +141,14 @@ impl Cluster {
         uplink
     }
 
+    /// A gateway without a front end, whose statements a test can take step by step.
+    pub fn bare_gateway(&self) -> freshet_gateway::Gateway {
+        let options = options(freshet_launch::free_address().unwrap());
+        let (gateway, running) = freshet_gateway::Gateway::new(&options, self.store(), Network::tcp(None, SECRET));
+        tokio::spawn(running);
+        gateway
+    }
+
     pub fn store(&self) -> Store {
         Store::over(self.backend.clone(), rand::random())
     }

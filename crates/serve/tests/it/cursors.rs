@@ -61,11 +61,15 @@ async fn a_reply_beside_others_writes_can_be_followed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reply_with_its_transactions_time_costs_only_queries_over_now_a_snapshot() {
     let cluster = Cluster::start("CREATE TABLE t (due TIMESTAMPTZ PRIMARY KEY)").await;
-    let query = "SELECT * FROM t WHERE due < now()";
-    let held = cluster.sql(&format!("BEGIN; {query}")).await;
-    cluster.sql("INSERT INTO t VALUES ('2001-01-01')").await;
-    assert_eq!(first_message(&cluster, 1, query, held).await["type"], "snapshot");
-    assert_eq!(first_message(&cluster, 1, "TABLE t", held).await["type"], "delta");
+    for (year, time) in [(2001, "now()"), (2002, "statement_timestamp()")] {
+        let query = &format!("SELECT * FROM t WHERE due < {time}");
+        let held = cluster.sql(&format!("SELECT 1; {query}")).await;
+        let first = first_message(&cluster, 1, query, held).await;
+        // With a snapshot of the same epoch, a poller would spin.
+        assert!(first["type"] == "snapshot" && first["epoch"].as_u64() > Some(held), "{first}");
+        cluster.sql(&format!("INSERT INTO t VALUES ('{year}-01-01')")).await;
+        assert_eq!(first_message(&cluster, 1, "TABLE t", held).await["type"], "delta");
+    }
 }
 
 /// Another cluster that began a little later has such numbers.
@@ -105,6 +109,8 @@ async fn resumed_query_follows_namesake() {
         (view, "(TABLE v)", "ALTER SCHEMA dev RENAME TO old", ",snapshot,"),
         (view, "v", "ALTER SCHEMA dev RENAME TO old", ",snapshot,"),
         (view, "(TABLE v)", "CREATE TABLE unrelated (n INT)", ",insert,"),
+        (table, "(WITH a AS (TABLE one), b AS (TABLE v) TABLE b)", "DROP TABLE v", ",snapshot,"),
+        (view, "(WITH a AS (TABLE one), b AS (TABLE v) TABLE b)", "", ",insert,NULL,1,-"),
         (table, "(TABLE public.v)", "ALTER TABLE v RENAME TO w", ",insert,"),
     ] {
         link.run("CLOSE ALL; DROP SCHEMA IF EXISTS dev, old CASCADE; SET search_path = dev, public").await;
@@ -116,5 +122,15 @@ async fn resumed_query_follows_namesake() {
         }
         assert!(rows.contains(expected), "{followed} after {change}: {rows}");
         assert_eq!(rows.contains(",snapshot,"), expected == ",snapshot,", "{followed} after {change}: {rows}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscribe_has_another_current_schema() {
+    let scene = Scene::start("CREATE SCHEMA acme; CREATE TABLE t (tenant TEXT PRIMARY KEY)").await;
+    let link = scene.administrator().await;
+    for (path, outcome) in [("public", ""), ("acme, public", "0A000")] {
+        link.run(&format!("CLOSE ALL; SET search_path = {path}")).await;
+        link.gets("DECLARE f CURSOR FOR SUBSCRIBE (SELECT * FROM t WHERE tenant = CURRENT_SCHEMA())", outcome).await;
     }
 }

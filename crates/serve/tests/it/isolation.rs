@@ -207,3 +207,101 @@ async fn default_now_overwrites_other_inserts() {
     other.run("COMMIT").await;
     other.gets("SELECT count(*) FROM t", "40").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn second_archiver_loses_rows() {
+    let (_scene, one, other) = two_sessions("CREATE TABLE t (n INT); CREATE TABLE archive (n INT)").await;
+    for (change, emptied, commit) in [
+        ("TRUNCATE t", "t", "40001"),
+        ("ALTER TABLE t RENAME TO old; CREATE TABLE t (n INT)", "t", "40001"),
+        ("TRUNCATE old", "old", ""),
+        ("TRUNCATE t; ALTER TABLE t RENAME TO u", "u", "40001"),
+    ] {
+        one.run("BEGIN; INSERT INTO archive TABLE t").await;
+        other.run(&format!("{change}; COMMIT; INSERT INTO {emptied} VALUES (1)")).await;
+        assert_eq!(one.ask(&format!("TRUNCATE {emptied}; COMMIT")).await, commit, "{change}");
+    }
+}
+
+/// Also `snapshot_write_overwrites_swapped_table` and `renewed_column_changes_snapshot`.
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_write_undoes_truncate() {
+    let (_scene, one, other) = two_sessions("CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
+    for change in [
+        "TRUNCATE t",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+        "ALTER TABLE t DROP n; ALTER TABLE t ADD n INT",
+    ] {
+        one.gets(&format!("INSERT INTO t VALUES (1, 1); COMMIT; {SNAPSHOT}; SELECT n FROM t; SAVEPOINT s"), "1").await;
+        other.run(change).await;
+        assert_eq!(one.copy("t", "1\t2\n").await, "40001", "{change}");
+        one.gets("ROLLBACK TO s; INSERT INTO t VALUES (1, 2)", "40001").await;
+        one.gets("ROLLBACK TO s; SELECT n FROM t", "40001").await;
+        one.gets("ROLLBACK TO s; RELEASE unknown", "3B001").await;
+        one.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn window_closes_within_repeatable_read() {
+    let (_scene, one, other) = two_sessions(
+        "CREATE TABLE t (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second');
+         CREATE MATERIALIZED VIEW v AS SELECT date_trunc('day', at), count(*) FROM t GROUP BY 1 EMIT ON WINDOW CLOSE",
+    )
+    .await;
+    let first =
+        one.ask(&format!("INSERT INTO t VALUES ('2025-01-01'), ('2025-01-05'); COMMIT; {SNAPSHOT}; TABLE v")).await;
+    other.run("CREATE MATERIALIZED VIEW later AS TABLE v").await;
+    let second = one.ask("TABLE later").await;
+    assert!(second == first || second == "40001", "{first}, and then {second}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_own_row_that_has_expired_has_no_value_to_erase() {
+    let (_scene, one, _) = two_sessions(HOLDS).await;
+    one.gets(
+        "BEGIN; INSERT INTO holds VALUES (1, '2001-01-01'); INSERT INTO holds (id) VALUES (1); TABLE holds",
+        "1,NULL",
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_column_fails_running_query() {
+    let (_scene, one, other) = two_sessions("CREATE TABLE t (n INT)").await;
+    // Several columns are added while this is being planned.
+    let query =
+        format!("SELECT count(*) FROM t WHERE n IN (0{})", String::from_iter((2..20_000).map(|n| format!(",{n}"))));
+    let widen = async {
+        for n in 0..1000 {
+            other.run(&format!("ALTER TABLE t ADD c{n} INT; INSERT INTO t (n) VALUES (1)")).await;
+        }
+    };
+    let read = async {
+        for _ in 0..5 {
+            one.gets(&query, "0").await;
+        }
+    };
+    let (_, ()) = tokio::join!(tokio::time::timeout(std::time::Duration::from_secs(1), widen), read);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reset_all_keeps_local_setting() {
+    let (_scene, one, _) = two_sessions(STOCK).await;
+    one.gets(&format!("{SNAPSHOT}; SET LOCAL timezone = 'Asia/Tokyo'; RESET ALL; SHOW timezone"), "UTC").await;
+    one.gets("SHOW transaction_isolation", "repeatable read").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_a_swap_of_schemas_brings_is_neither_truncated_nor_overwritten_unseen() {
+    let (_scene, one, other) = two_sessions(
+        "CREATE SCHEMA a; CREATE SCHEMA b; CREATE TABLE archive (n INT);
+         CREATE TABLE a.t (n INT PRIMARY KEY); CREATE TABLE b.t (n INT PRIMARY KEY)",
+    )
+    .await;
+    for (begin, last) in [("BEGIN", "TRUNCATE a.t"), (SNAPSHOT, "INSERT INTO a.t VALUES (1)")] {
+        one.run(&format!("{begin}; INSERT INTO archive TABLE a.t")).await;
+        other.run("ALTER SCHEMA a SWAP WITH b").await;
+        one.gets(&format!("{last}; COMMIT"), "40001").await;
+    }
+}

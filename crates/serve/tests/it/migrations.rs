@@ -211,3 +211,13 @@ async fn past_is_refused_after_a_write() {
     let both = format!("SELECT * FROM {past} a, t FOR SYSTEM_TIME AS OF TIMESTAMPTZ '3000-01-01' b");
     link.gets(&format!("BEGIN; DELETE FROM t; {both}"), "55000").await;
 }
+
+/// Also `new_view_reads_history_without_own_write`.
+#[tokio::test(flavor = "multi_thread")]
+async fn past_is_empty_after_truncate() {
+    let scene = Scene::start("CREATE TABLE t (id INT PRIMARY KEY) WITH (history = '1 day')").await;
+    let (link, past) = (scene.administrator().await, "SELECT * FROM t FOR SYSTEM_TIME AS OF '2001-01-01'");
+    link.gets(&format!("TRUNCATE t; INSERT INTO t {past}"), "55000").await;
+    let view = format!("CREATE MATERIALIZED VIEW v AS {}", past.replace("2001", "3001"));
+    link.gets(&format!("BEGIN; INSERT INTO t VALUES (1); {view}; TABLE v"), "55000").await;
+}

@@ -88,8 +88,7 @@ async fn repeatable_read_inserts_share_a_key() {
                 "{begin}; INSERT INTO t VALUES (1, DEFAULT, 1); INSERT INTO t VALUES (1, DEFAULT, 2), (2, DEFAULT, 3)"
             ))
             .await;
-            // Only a default gives way. This names the row that it replaces.
-            link.gets("INSERT INTO t VALUES (2, now(), 4); SELECT n FROM t WHERE at = now(); COMMIT", "1 4").await;
+            link.gets("SELECT n FROM t WHERE at = now(); COMMIT", "1 3").await;
         }
     };
     join_all(BEGINS.repeat(2).into_iter().map(insert)).await;
@@ -117,5 +116,88 @@ async fn default_now_hides_claimed_rows() {
     for (id, relation) in ["jobs", "board"].into_iter().enumerate() {
         let request = format!("INSERT INTO jobs (id) VALUES ({id}); SELECT id FROM {relation} WHERE claimed = now()");
         assert_eq!(json!(cluster.client(0).sql(&request).await.unwrap().rows), json!([[id]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshot_has_an_earlier_now() {
+    let scene = Scene::start(&format!(
+        "{CLOCK}; CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW slow AS SELECT max(md5(repeat('a', n))) FROM t"
+    ))
+    .await;
+    let link = scene.administrator().await;
+    for first in ["SELECT 1 WHERE false", "INSERT INTO t VALUES (0)"].repeat(3) {
+        // The newest epoch is sealed, and takes a while to be computed.
+        assert_eq!(scene.cluster.post(0, "/v1/tables/t/rows", "text/csv", "n\n20000000\n").await.0, 200);
+        link.gets(&format!("{}; {first}; SELECT at = now() FROM clock; ROLLBACK", BEGINS[1]), "t").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn explicit_now_in_key_replaces_rows() {
+    let scene = Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY, seen TIMESTAMPTZ)").await;
+    let link = scene.administrator().await;
+    for (rows, second) in [
+        ("VALUES (now(), NULL)", "23505"),
+        ("SELECT localtimestamp + n * INTERVAL '1 day', NULL FROM generate_series(1, 2) n", "23505"),
+        ("VALUES (now(), NULL) ON CONFLICT (at) DO UPDATE SET seen = now()", ""),
+        ("VALUES (statement_timestamp(), NULL)", ""),
+        ("VALUES (current_date, now())", ""),
+        ("SELECT '2001-01-01', now() WHERE now() > '2001-01-01'", ""),
+    ] {
+        link.run(&format!("ROLLBACK; BEGIN; INSERT INTO t {rows}")).await;
+        link.gets(&format!("INSERT INTO t {rows}"), second).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn view_deletes_what_now_has_not_copied() {
+    let scene = Scene::start(
+        "CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ); CREATE TABLE done (id INT, at TIMESTAMPTZ);
+         CREATE MATERIALIZED VIEW ripe AS SELECT * FROM jobs WHERE due <= now()",
+    )
+    .await;
+    let (one, other) = (scene.administrator().await, scene.administrator().await);
+    for (begin, source, deletion) in [
+        (BEGINS[0], "jobs WHERE due <= now()", "55000"),
+        (BEGINS[0], "ripe", "40001"),
+        (BEGINS[0], "jobs", ""),
+        (BEGINS[1], "jobs WHERE due <= now()", ""),
+    ] {
+        one.run(&format!("ROLLBACK; {begin}; INSERT INTO done SELECT id, now() FROM {source}")).await;
+        pass_an_epoch(&other).await;
+        one.gets("DELETE FROM jobs WHERE id IN (SELECT id FROM ripe)", deletion).await;
+    }
+}
+
+/// Also `past_changes_after_it_was_read`, since no later epoch can then have an earlier time.
+#[tokio::test(flavor = "multi_thread")]
+async fn now_goes_back_on_another_gateway() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    for _ in 0..3 {
+        let first = cluster.client(0).sql("SELECT 1; SELECT now()").await.unwrap();
+        let query = format!("SELECT now() >= '{}'", first.rows[0][0].as_str().unwrap());
+        assert_eq!(json!(cluster.client(1).select(&query, first.epoch).await.unwrap().rows), json!([[true]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_statement_timestamp_upserts_share_a_key() {
+    let scene = Scene::start("CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT statement_timestamp(), n INT)").await;
+    let insert = "INSERT INTO t (n) VALUES (1) ON CONFLICT DO NOTHING;";
+    scene.administrator().await.gets(&format!("{} SELECT count(*) FROM t", insert.repeat(5)), "5").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_gateways_give_out_one_microsecond() {
+    let scene = Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT)").await;
+    let (one, other) = (scene.administrator().await, scene.administrator().await);
+    for value in ["DEFAULT", "now()"] {
+        let insert = format!("INSERT INTO t VALUES ({value}, 1)");
+        for (before, after, refusal) in [("", &insert[..], "23505"), (&insert, "COMMIT", "40001")] {
+            let time = one.ask(&format!("ROLLBACK; BEGIN; SELECT now(); {before}")).await;
+            other.run(&format!("INSERT INTO t VALUES ('{time}', 2)")).await;
+            one.gets(after, refusal).await;
+        }
     }
 }

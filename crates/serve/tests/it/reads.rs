@@ -89,3 +89,39 @@ async fn a_keyed_table_whose_twins_disagree_is_stopped_until_it_is_resumed() {
     cluster.sql("ALTER TABLE t RESUME").await;
     assert_eq!(cluster.select("TABLE t", 0).await, json!([[1]]));
 }
+
+/// The queries are bound under the old policy, and go on only once the new one is in force and the leader is dead.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_a_new_policy_overtakes_is_answered_even_without_a_leader() {
+    let cluster = Cluster::start(
+        "CREATE TABLE t (id INT PRIMARY KEY); CREATE POLICY one ON t USING (id = 1); INSERT INTO t VALUES (1), (2)",
+    )
+    .await;
+    let token = freshet_client::Token { name: "reader".into(), subscribe: vec!["t".into()], ..Default::default() };
+    let (secret, gateway) = (cluster.client(0).create_token(&token).await.unwrap(), &cluster.bare_gateway());
+    let grant = &gateway.authenticate(Some(&secret)).await.unwrap();
+    let session = || gateway.session(String::new(), Default::default(), grant.clone());
+    let query = &session().parse("SELECT max(id) FROM t".into()).await.unwrap()[0];
+    let ask = |_| {
+        Box::pin(tokio::task::unconstrained(async move {
+            let freshet_gateway::Outcome::Rows(mut rows) = session().run(query, &[]).await.unwrap() else { panic!() };
+            (gateway.uplink.public(rows.epoch).0, rows.next().await.unwrap().unwrap().to_values())
+        }))
+    };
+    let mut replies = std::pin::pin!(futures::future::join_all((0..16).map(ask)));
+    // Each first asks the leader to vouch for the catalog, and then begins to bind.
+    assert!(futures::poll!(&mut replies).is_pending());
+    gateway.delivery.catalogs().confirmed().await.unwrap();
+    assert!(futures::poll!(&mut replies).is_pending());
+
+    let changed = cluster.sql("ALTER POLICY one ON t USING (id = 2)").await;
+    while gateway.uplink.public(gateway.delivery.visible().epoch).0 < changed {
+        sleep(Duration::from_millis(5)).await;
+    }
+    cluster.coordinator.abort();
+    let replies = replies.await;
+    assert!(replies.iter().any(|(epoch, _)| *epoch >= changed));
+    for (epoch, rows) in replies {
+        assert_eq!(format!("{rows:?}"), format!("[([Int({})], 1)]", if epoch < changed { 1 } else { 2 }));
+    }
+}

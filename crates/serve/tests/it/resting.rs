@@ -231,3 +231,22 @@ async fn a_cluster_with_sinks_rests_and_they_send_what_comes_next() {
     };
     timeout(Duration::from_secs(120), sent).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resting_cluster_sends_no_wanted_snapshot() {
+    let cluster = start("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS TABLE t").await;
+    // An epoch for upkeep may come just then.
+    for _ in 0..5 {
+        let held = &until_resting(&cluster).await["sealed_epoch"];
+        let mut stream =
+            reqwest::get(cluster.url(0, &format!("/v1/subscribe?views=v&after={held}&snapshot=true"))).await.unwrap();
+        let mut heard = String::new();
+        while !heard.contains("\"views\"") {
+            heard += std::str::from_utf8(&stream.chunk().await.unwrap().unwrap()).unwrap();
+        }
+        if heard.contains(&format!(r#""snapshot","epoch":{held},"#)) {
+            return;
+        }
+    }
+    panic!("each snapshot waited for the next epoch");
+}

@@ -481,8 +481,8 @@ impl Reader {
             let queue = queues.get_mut(&partition).expect("it has a queue");
             let (records, last_row) = (std::mem::take(&mut queue.records), queue.last_row.take());
             let (shared, schemas, work) = (feed.clone(), schemas.clone(), work.clone());
+            let now = feed.context.gateway.stamp().await.map_err(|error| error.to_string())?;
             let job = move || {
-                let now = shared.context.gateway.uplink.now();
                 let stretch =
                     Stretch { partition, records: &records[range], last_row: last_row.as_ref(), now, evidence };
                 Ok((partition, work(&shared, &schemas, stretch), (records, last_row)))

@@ -236,6 +236,7 @@ impl Binder<'_> {
             evaluate: &|_| Ok(Vec::new()),
             reads_claims: Default::default(),
             latest_past: Default::default(),
+            reads_statement_time: Default::default(),
             ..*it
         });
         let trial = Rc::new(RefCell::new(Trial { indexes: indexes.clone(), tells_uses_apart, ..Trial::default() }));

@@ -142,6 +142,7 @@ impl Binder<'_> {
             ("statement_timestamp", [])
                 if let Some(time) = self.context.environment.and_then(|it| it.statement_time) =>
             {
+                self.context.environment.inspect(|session| session.reads_statement_time.set(true));
                 Ok(Expr::literal(freshet_plan::Value::Int(time.0), Type::TimestampTz))
             }
             ("now" | "transaction_timestamp" | "statement_timestamp" | "current_timestamp", []) => self.now(),

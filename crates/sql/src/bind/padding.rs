@@ -29,8 +29,17 @@ const UNPADDED: &str = "unpadded";
 const AS_NAME: &str = "as name";
 
 /// The functions whose result is one of their arguments, or is made of their items.
-const PICKING: &[&str] =
-    &["array", "array item", "array slice", "array_cat", "array_replace", "greatest", "least", "nullif"];
+const PICKING: &[&str] = &[
+    "array",
+    "array item",
+    "array slice",
+    "array_cat",
+    "array_cat or either",
+    "array_replace",
+    "greatest",
+    "least",
+    "nullif",
+];
 /// The functions that compare their arguments, or the items of those.
 const COMPARING: &[&str] = &["array any", "array contains", "array overlaps"];
 /// The functions that match a pattern, and so see a `char(n)` with its padding.

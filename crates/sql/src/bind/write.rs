@@ -309,12 +309,15 @@ impl<'a> Binder<'a> {
 
     /// A value of a column's default. It is NULL if the column has none.
     fn default(&self, table: &Table, at: usize) -> Expr {
+        let Some(default) = table.constraints.defaults.get(&at) else { return null(table.columns[at].ty) };
         let input = |input, ty| match self.context.environment {
-            Some(session) if input == Formula::NOW => Expr::literal(Value::Int(session.now.0), ty),
+            Some(session) if input == Formula::NOW => {
+                let time = session.statement_time.filter(|_| default.reads_statement_time()).unwrap_or(session.now);
+                Expr::literal(Value::Int(time.0), ty)
+            }
             Some(session) => Expr::literal((session.random_uuid)(), ty),
             None => null(ty),
         };
-        let Some(default) = table.constraints.defaults.get(&at) else { return null(table.columns[at].ty) };
         let inputs = [input(Formula::NOW, Type::TimestampTz), input(Formula::RANDOM_UUID, Type::Uuid)];
         scalar::fold(default.expr.substitute(&|input, _| inputs[input].clone()))
     }

@@ -201,10 +201,10 @@ fn nested_nullif_doubles() {
     let (mut local, environment) = (Local::new(1, 0), Environment::default());
     environment.settings.borrow_mut().start_with("timezone", "Europe/Oslo").unwrap();
     let nest = |first: &str, step: &str| (0..40).fold(first.to_owned(), |inner, _| step.replace('#', &inner));
-    for (value, expected) in [
-        (nest("plain", "nullif(#, zoned + (id - 1) * INTERVAL '1 hour')"), "2027-03-28 12:30:00"),
-        (nest("plain::date", "nullif(#, zoned)") + " - plain::date", "0,0"),
-    ] {
+    let chain = format!("cardinality({})", nest("none", "# || list || none"));
+    for (value, expected) in
+        [(nest("plain", "nullif(#, zoned + (id - 1) * INTERVAL '1 hour')"), "2027-03-28 12:30:00"), (chain, "40")]
+    {
         let rows =
             "(SELECT *, CASE id WHEN 2 THEN ARRAY[id] END AS list, CASE id WHEN 3 THEN ARRAY[id] END AS none FROM t) t";
         let query = format!("{TIMES} SELECT string_agg(({value})::text, ',') FROM {rows}");
