@@ -130,6 +130,8 @@ pub struct Vitals {
     /// How often it has got further in its input, in this generation. The pairs of a join that explodes do not count, nor
     /// do the rows of an endless series, nor does anything within one call of a function.
     pub advances: u64,
+    /// For how long its engine has computed since then.
+    pub stuck: Duration,
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
     pub cpu_quota: Option<CpuQuota>,
@@ -246,6 +248,8 @@ pub enum Order {
     /// The others lack the memory for your state, so keep to one part in so many of your budget: until you leave, or
     /// else for a few seconds.
     Spill(u64),
+    /// Members keep dying. Until the next checkpoint, report a [`Progress::suspect`] before you let it take more memory.
+    Beware,
     /// You hold nothing that anybody needs.
     Exit,
     /// What you have written since the last checkpoint may not be in the store. Start afresh, as a new incarnation.

@@ -150,6 +150,9 @@ pub trait Watchdog: Send {
     /// Has the running stage, and all later ones until the next [`Engine::restart`], end with [`Halt::Interrupted`].
     fn interrupt(&mut self);
 
+    /// While this is on, a stage that begins to take memory waits until an inspection has passed its suspect on.
+    fn beware(&mut self, is_wary: bool);
+
     /// Called about every 10 ms while a long job runs. The engine measures its views' CPU time by these calls.
     fn inspect(&mut self) -> Inspection;
 }

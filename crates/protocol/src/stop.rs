@@ -120,6 +120,8 @@ pub struct Occupation {
 pub enum Evidence {
     /// It has been running for long, and the epoch has not finished.
     Running,
+    /// As the next, but it is too little memory to kill a worker that keeps to its budget.
+    Swelling,
     /// It has allocated far more memory than it has read, in an epoch that is not in a checkpoint yet.
     Growing,
 }

@@ -37,6 +37,9 @@ pub trait Compute: Send {
     /// As [`freshet_protocol::engine::Watchdog::interrupt`].
     fn interrupt(&mut self);
 
+    /// As [`freshet_protocol::engine::Watchdog::beware`].
+    fn beware(&mut self, _is_wary: bool) {}
+
     /// As [`freshet_protocol::engine::Watchdog::inspect`].
     fn inspect(&mut self) -> Inspection;
 

@@ -287,7 +287,7 @@ impl Member {
         let (done, saved) = (self.pipeline.done(), self.committed[0].whole_epoch());
         let holds = |suspect: &Suspect| match suspect.evidence {
             Evidence::Running => suspect.epoch > done,
-            Evidence::Growing => suspect.epoch > saved,
+            Evidence::Swelling | Evidence::Growing => suspect.epoch > saved,
         };
         self.suspect = self.suspect.take().into_iter().chain(new).filter(holds).max_by_key(|it| it.evidence);
     }

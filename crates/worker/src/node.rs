@@ -421,12 +421,14 @@ impl Worker {
             .filter(|member| member.is_running())
             .and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
+        let advances = self.member.as_ref().map_or(0, |member| member.pipeline.advances);
+        let is_stuck = std::mem::replace(&mut self.vitals.advances, advances) == advances && !is_idle;
+        self.vitals.stuck = if is_stuck { self.vitals.stuck + HEARTBEAT.mul_f32(pace.busy) } else { Duration::ZERO };
         let is_in_same_epoch = std::mem::replace(&mut self.done_at_heartbeat, self.progress.done) == self.progress.done;
         Vitals {
             clock: Some(self.config.clock.now()),
             pace,
             occupation: self.vitals.occupation.take().filter(|_| is_in_same_epoch),
-            advances: self.member.as_ref().map_or(0, |member| member.pipeline.advances),
             frozen: frozen.max(self.compute.stopped_share()),
             cpu_quota: self.compute.cpu_quota(),
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),

@@ -33,7 +33,11 @@ impl Worker {
                 member.upload_turn = Instant::now() + turn;
                 self.give_up_part();
             }
-            (Order::Committed(part), _) => self.commit(part),
+            (Order::Committed(part), _) => {
+                self.compute.beware(false);
+                self.commit(part);
+            }
+            (Order::Beware, _) => self.compute.beware(true),
             (Order::Host(hosting), _) => {
                 // Preloads that are called off stop reading at once, since a recovery may need the store.
                 if hosting.preloads.indexes.is_empty() && self.hosting.take().is_some() {

@@ -134,7 +134,7 @@ impl Pipeline {
         self.open.is_empty()
     }
 
-    /// Whether the oldest open epoch has any.
+    /// Whether the oldest open epoch has input.
     pub fn has_input(&self) -> bool {
         self.open.front().is_some_and(|open| !open.part.work.quiet)
     }

@@ -198,6 +198,12 @@ impl Compute for ComputeThread {
         }
     }
 
+    fn beware(&mut self, is_wary: bool) {
+        if let Some(watchdog) = &mut self.watchdog {
+            watchdog.beware(is_wary);
+        }
+    }
+
     fn inspect(&mut self) -> Inspection {
         self.watchdog.as_mut().map(|watchdog| watchdog.inspect()).unwrap_or_default()
     }

@@ -298,7 +298,7 @@ impl Leader {
         if let Some(refusal) = self.open_crews().find_map(|crew| self.store_refusal(crew)) {
             return Some(refusal);
         }
-        if let Some(fork) = self.sealer.awaited_fork() {
+        if let Some(fork) = self.sealer.limiting_fork(now) {
             return Some(format!("compute: the fork {fork} is behind; add workers, or drop or replace its views"));
         }
         let crew = self.strictest_crew(now);

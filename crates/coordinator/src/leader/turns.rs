@@ -17,6 +17,8 @@ const MOVES_MAX: usize = 2;
 /// The state is new while it is this many times its average over about this long.
 const NEW_STATE_RATIO: f64 = 1.5;
 const STATE_SMOOTHING: Duration = Duration::from_secs(10);
+/// A twin that is this far behind is no cover for one that is recovering, even if it is catching up.
+const FAR_BEHIND: Duration = Duration::from_secs(3);
 /// A new leader has heard of all state after this long.
 const HEARING: Duration = Duration::from_secs(5);
 
@@ -54,8 +56,9 @@ struct Claim {
     is_recovering: bool,
     is_moving: bool,
     wants_to_move: bool,
-    /// No twin serves for it, and it can't keep up or is recovering. Or it is short of memory.
-    is_in_need: bool,
+    /// It has not started, or it can't keep up.
+    is_behind: bool,
+    lacks_memory: bool,
 }
 
 /// The most pressing claim comes first.
@@ -64,7 +67,8 @@ fn turns(claims: &[Claim]) -> Vec<Turn> {
     let is_quiet = claims.iter().all(|claim| !claim.is_moving && !claim.wants_to_move);
     let mut moving = Vec::from_iter(claims.iter().filter(|claim| claim.is_moving).map(|claim| claim.team));
     let turn = |claim: &Claim| {
-        if has_recovery && !claim.is_in_need {
+        let is_served = claims.iter().any(|it| it.team == claim.team && !it.is_recovering && !it.is_behind);
+        if has_recovery && is_served && !claim.lacks_memory {
             Turn::GiveWay
         } else if claim.is_moving || is_quiet {
             Turn::Go
@@ -105,9 +109,11 @@ impl Leader {
             is_recovering: crew.steering.is_reloading(now),
             is_moving: crew.steering.is_using_turn(now),
             wants_to_move: crew.steering.wants_turn(),
-            is_in_need: crew.lacks_memory()
-                || self.started_twin_of(crew).is_none()
-                    && (crew.steering.is_reloading(now) || self.pressure(now, crew) > BUSY_MAX),
+            is_behind: !self.has_started(crew)
+                || self.pressure(now, crew) > BUSY_MAX
+                || crew.admission.backlog_age(now) > FAR_BEHIND
+                    && self.twin_of(crew).is_some_and(|it| it.steering.is_reloading(now)),
+            lacks_memory: crew.lacks_memory(),
         };
         let given = turns(&Vec::from_iter(crews.iter().map(claim)));
         let given = BTreeMap::from_iter(crews.iter().map(|crew| crew.id.clone()).zip(given));
@@ -131,9 +137,19 @@ mod tests {
         assert_eq!(turns(&[idle(0), idle(1)]), [Go, Go]);
         assert_eq!(turns(&[idle(3), wanting(0), wanting(0), wanting(1), wanting(2)]), [Wait, Go, Wait, Go, Wait]);
         assert_eq!(turns(&[wanting(0), wanting(1), wanting(2), moving(0)]), [Wait, Go, Wait, Go]);
-        let (recovering, in_need) =
-            (Claim { is_recovering: true, ..idle(0) }, Claim { is_in_need: true, ..wanting(3) });
-        assert_eq!(turns(&[recovering, moving(1), wanting(2), in_need]), [GiveWay, GiveWay, GiveWay, Go]);
+        let (recovering, in_need) = (Claim { is_recovering: true, ..idle(0) }, Claim { is_behind: true, ..wanting(3) });
+        assert_eq!(
+            turns(&[recovering, idle(0), moving(1), wanting(2), in_need]),
+            [GiveWay, GiveWay, GiveWay, GiveWay, Go]
+        );
+    }
+
+    #[test]
+    fn a_recovering_twin_takes_workers_if_the_other_is_no_cover() {
+        let recovering = Claim { is_recovering: true, wants_to_move: true, ..Claim::default() };
+        for other in [recovering, Claim { is_behind: true, ..Claim::default() }] {
+            assert_eq!(turns(&[recovering, other]), [Go, Wait]);
+        }
     }
 
     #[test]

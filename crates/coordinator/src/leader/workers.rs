@@ -253,7 +253,8 @@ impl Crew {
         let sighting = Sighting {
             generation: ledger.members.generation,
             computed: self.admission.computed(),
-            advances: members.map(|known| known.vitals.advances).sum(),
+            advances: members.clone().map(|known| known.vitals.advances).sum(),
+            stuck: members.map(|known| known.vitals.stuck).max().unwrap_or_default(),
             is_building: ledger.is_building(),
             is_hindered,
         };

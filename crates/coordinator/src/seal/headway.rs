@@ -3,6 +3,9 @@
 //! A team *advances* when it finishes an epoch with input, or when a member [gets further][advances] within one.
 //! Being behind says nothing of that, since a flood puts a sound view as far behind as an endless computation does.
 //!
+//! Invariant: at each moment a team that has work either [is advancing](Headway::is_advancing), and may hold producers back, or
+//! adds to its [standstill](Headway::standstill). So its lag can't grow without a bound.
+//!
 //! [advances]: freshet_protocol::control::Vitals::advances
 
 use std::collections::VecDeque;
@@ -12,6 +15,10 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Generation, TeamId};
 use tokio::time::Instant;
 
+/// A team counts as advancing for this long after each advance. A view that begins to spin holds producers back no longer.
+const SILENCE_MAX: Duration = Duration::from_millis(1500);
+/// It takes so many times as long of advancing to make up for a standstill.
+const AMENDS_FACTOR: u32 = 4;
 /// A pace is measured over at least so much work.
 const PACE_SPAN_MIN: Duration = Duration::from_secs(1);
 /// A new leader has heard from the members within this time.
@@ -47,6 +54,8 @@ pub struct Sighting {
     pub computed: Epoch,
     /// The sum of the members' counts.
     pub advances: u64,
+    /// The longest that any member has computed since its last advance.
+    pub stuck: Duration,
     pub is_building: bool,
     /// It is a fork, and the team whose workers it shares gets nowhere either.
     pub is_hindered: bool,
@@ -61,12 +70,12 @@ pub struct Headway {
     last: Sighting,
     furthest: Epoch,
     /// The lag that it has gathered since it last advanced.
-    standstill: Duration,
-    /// The part of that from earlier generations. Each begins the epoch again, which must not hide one that never ends.
-    earlier_standstill: Duration,
-    /// When it last advanced, and its longest wait for that since it last had nothing to do.
+    silence: Duration,
+    /// The earlier silences that it has not made up for. Neither a new generation nor one finished row hides those.
+    earlier_silences: Duration,
+    /// The part of the present silence from before this leader.
+    inherited_silence: Duration,
     advanced: Option<Instant>,
-    longest_gap: Duration,
     excused: Duration,
     /// The rows and the time since the pace was last measured. `None` in a run that an earlier leader saw begin.
     measuring: Option<(u64, Duration)>,
@@ -84,10 +93,10 @@ impl Headway {
             observed: now,
             last: Sighting::default(),
             furthest: Epoch(0),
-            standstill: Duration::ZERO,
-            earlier_standstill: Duration::ZERO,
+            silence: Duration::ZERO,
+            earlier_silences: Duration::ZERO,
+            inherited_silence: Duration::ZERO,
             advanced: None,
-            longest_gap: Duration::ZERO,
             excused: Duration::ZERO,
             measuring: (!is_underway).then(Default::default),
             pace: None,
@@ -127,13 +136,19 @@ impl Headway {
         let elapsed = (now - std::mem::replace(&mut self.observed, now)).min(OBSERVATION_GAP_MAX);
         let before = std::mem::replace(&mut self.last, sighting);
         let Some(oldest) = self.unfinished.front_mut() else {
-            (self.standstill, self.earlier_standstill, self.longest_gap, self.excused) = Default::default();
+            (self.silence, self.earlier_silences, self.excused) = Default::default();
             self.advanced = self.advanced.map(|_| now);
             return;
         };
         oldest.worked += elapsed;
         if !sighting.is_hindered {
-            self.standstill += elapsed;
+            self.silence += elapsed;
+        }
+        if self.advanced.is_none_or(|advanced| advanced - self.began < FIRST_REPORTS)
+            && now - self.began > FIRST_REPORTS
+        {
+            // Only the members know how long it had stood still under earlier leaders.
+            self.inherited_silence = sighting.stuck.saturating_sub(self.silence);
         }
         if sighting.is_building || sighting.computed < self.furthest {
             self.excused += elapsed;
@@ -143,34 +158,33 @@ impl Headway {
         {
             *time += elapsed;
         }
-        if sighting.generation != before.generation {
-            self.earlier_standstill = self.standstill;
-        } else if sighting.advances > before.advances {
+        if sighting.generation == before.generation && sighting.advances > before.advances {
             self.advance(now);
         }
         while let Some(run) = self.unfinished.pop_front_if(|run| run.last <= sighting.computed) {
             self.finish(now, &run);
         }
+        self.earlier_silences = self.earlier_silences.min(self.lag(now));
         self.excused = self.excused.min(self.lag(now)).min(EXCUSED_MAX);
     }
 
     fn advance(&mut self, now: Instant) {
-        let gap = self.advanced.replace(now).map_or(Duration::ZERO, |advanced| now - advanced);
-        // The wait for a new generation says nothing of how soon the next advance will come.
-        self.longest_gap = self.longest_gap.max(gap.min(self.standstill - self.earlier_standstill));
-        self.standstill = self.earlier_standstill;
+        let silence = std::mem::take(&mut self.silence);
+        self.earlier_silences = match silence.checked_sub(SILENCE_MAX) {
+            Some(unheld) => self.earlier_silences + unheld,
+            None => self.earlier_silences.saturating_sub(silence / AMENDS_FACTOR),
+        };
+        (self.advanced, self.inherited_silence) = (Some(now), Duration::ZERO);
     }
 
     fn finish(&mut self, now: Instant, run: &Run) {
         self.unfinished_rows -= run.rows;
         if run.is_quiet {
             // No producer could relieve a team that is too slow for the mere passing of time.
-            self.standstill = self.standstill.saturating_sub(run.span);
-            self.earlier_standstill = self.earlier_standstill.saturating_sub(run.span);
+            self.silence = self.silence.saturating_sub(run.span);
             return;
         }
         self.advance(now);
-        (self.standstill, self.earlier_standstill) = Default::default();
         self.measuring = match self.measuring {
             Some((rows, time)) if time < PACE_SPAN_MIN || rows + run.rows == 0 => Some((rows + run.rows, time)),
             Some((rows, time)) => {
@@ -202,8 +216,9 @@ impl Headway {
         run.map_or(f64::INFINITY, |run| run.rows as f64 / run.worked.as_secs_f64())
     }
 
+    /// The part of its lag that it has gathered without advancing.
     pub fn standstill(&self) -> Duration {
-        self.standstill
+        self.silence + self.inherited_silence + self.earlier_silences
     }
 
     /// The part of its lag that it has gathered in backfills and replays.
@@ -211,12 +226,7 @@ impl Headway {
         self.excused
     }
 
-    pub fn has_advanced_within(&self, now: Instant, time: Duration) -> bool {
-        self.advanced.is_some_and(|advanced| now - advanced <= time)
-    }
-
-    /// The longest that it has taken to advance, since it fell behind.
-    pub fn longest_gap(&self) -> Duration {
-        self.longest_gap
+    pub fn is_advancing(&self, now: Instant) -> bool {
+        self.advanced.is_some_and(|advanced| now - advanced <= SILENCE_MAX)
     }
 }

@@ -97,6 +97,8 @@ pub struct Sealer {
     seals_early: bool,
     pub haste: Haste,
     pub rations: Rations,
+    /// The fork for which a batch last had to wait, and when.
+    last_awaited: Option<(TeamId, Instant)>,
     rounds: rounds::Rounds,
     /// Every worker has finished the newest epoch.
     pub is_all_computed: bool,
@@ -176,6 +178,7 @@ impl Sealer {
             seals_early: config.seals_early,
             haste: Haste::new(config.epoch_interval, now),
             rations: Rations::default(),
+            last_awaited: None,
             rounds: Default::default(),
             is_all_computed: false,
             builders: Builders::default(),
@@ -215,8 +218,13 @@ impl Sealer {
         self.oldest.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// A fork for which a batch has lately had to wait.
+    pub fn limiting_fork(&self, now: Instant) -> Option<&TeamId> {
+        self.last_awaited.as_ref().filter(|(_, at)| now - *at < SWAMPED_WAIT_MAX).map(|(fork, _)| fork)
+    }
+
     /// A fork for which some batch is waiting.
-    pub fn awaited_fork(&self) -> Option<&TeamId> {
+    fn awaited_fork(&self) -> Option<&TeamId> {
         let mut offers = self.offers.iter().take_while(|_| !self.rations.is_empty());
         offers.find_map(|offer| self.rations.holder_of(&offer.batch))
     }
@@ -280,7 +288,7 @@ impl Sealer {
     ) -> Option<Seal> {
         let is_swamped = admission.is_swamped(now) || self.awaited_fork().is_some();
         let numbered_wait_max = if is_swamped { SWAMPED_WAIT_MAX } else { OFFER_WAIT_MAX };
-        if self.waited(now) > numbered_wait_max {
+        if self.waited(now) > numbered_wait_max || self.awaited_fork().is_some() {
             self.refuse_overdue(now, numbered_wait_max);
         }
         let before = ledger.sealed();
@@ -556,15 +564,19 @@ impl Sealer {
     }
 
     fn refuse_overdue(&mut self, now: Instant, numbered_wait_max: Duration) {
+        // A batch that waits in vain takes room in its gateway from the tables that no fork holds back.
+        let (mut is_hopeless, fork) = (self.rations.forecast(), self.awaited_fork().cloned());
+        self.last_awaited = fork.map(|fork| (fork, now)).or(self.last_awaited.take());
         self.offers.retain(|offer| {
-            let refused =
-                now - offer.since > if offer.batch.sequence.is_some() { numbered_wait_max } else { OFFER_WAIT_MAX };
+            let wait_max = if offer.batch.sequence.is_some() { numbered_wait_max } else { OFFER_WAIT_MAX };
+            let refused = wait_max.checked_sub(now - offer.since).is_none_or(|left| is_hopeless(&offer.batch, left));
             if refused {
                 self.turns.refund(&offer.asker.0, &offer.batch);
                 self.verdicts.push((offer.asker.clone(), Verdict::Overloaded));
             }
             !refused
         });
+        drop(is_hopeless);
         self.note_departures();
     }
 

@@ -24,12 +24,9 @@ const LINGER: Duration = Duration::from_secs(10);
 /// The share of its pace that it is given while it is behind, and afterwards.
 const SHARE_WHILE_BEHIND: f64 = 0.5;
 const SHARE_AFTERWARDS: f64 = 1.5;
-/// A fork that computes no more rows a second than this would all but close its tables, so it limits no surge.
+/// A fork that computes no more rows a second than this would all but close its tables. It limits a surge only later, and as
+/// if it were this fast.
 const PACE_MIN: f64 = 2000.0;
-/// A fork has no ration once it has not advanced for this long. From half of `max_lag` on, it may also take so many times as
-/// long as it ever has.
-const SILENCE_MAX: Duration = Duration::from_millis(1500);
-const GAP_FACTOR: u32 = 2;
 /// The usual rate is the higher of those over these times, and this much more is no surge.
 const USUAL_SPANS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
 const USUAL_HEADROOM: f64 = 1.25;
@@ -52,8 +49,8 @@ struct Ration {
     tables: BTreeSet<TableId>,
     /// The rows a second that are no surge.
     usual: f64,
-    /// The fork has been faster than [`PACE_MIN`].
-    is_brisk: bool,
+    /// The fork has been faster than [`PACE_MIN`], or has had work for half of `max_lag`.
+    limits_surge: bool,
     /// The `max_lag` of which it has passed half.
     neared: Option<Duration>,
     was_behind: Instant,
@@ -65,6 +62,8 @@ struct Ration {
 /// In rows.
 #[derive(Clone, Copy)]
 struct Balance {
+    /// What a second adds.
+    rate: f64,
     /// A batch of any size gets in while this is positive.
     credit: f64,
     /// Otherwise it must fit in this.
@@ -85,22 +84,22 @@ impl Ration {
     fn review(&mut self, now: Instant, Laggard { headway, tables, max_lag, .. }: Laggard) {
         let elapsed = (now - std::mem::replace(&mut self.reviewed, now)).as_secs_f64();
         let pace = headway.pace().unwrap_or(self.usual.max(PACE_MIN));
-        self.is_brisk |= pace > PACE_MIN;
+        let seconds_of_work = headway.unfinished_rows() as f64 / pace.min(headway.pace_max());
+        self.limits_surge |= pace > PACE_MIN || seconds_of_work > max_lag.as_secs_f64() / 2.0;
         if headway.lag(now) > max_lag / 2 {
             self.neared = Some(max_lag);
         }
         let share = if self.was_behind == now { SHARE_WHILE_BEHIND } else { SHARE_AFTERWARDS };
-        let rate = if self.neared == Some(max_lag) {
-            let patience = SILENCE_MAX.max(headway.longest_gap() * GAP_FACTOR);
-            headway.has_advanced_within(now, patience).then(|| pace.min(headway.pace_max()) * share)
-        } else {
-            let limits_surge = self.is_brisk && headway.has_advanced_within(now, SILENCE_MAX);
-            limits_surge.then(|| self.usual.max(pace.max(PACE_MIN) * share))
+        let rate = match self.neared == Some(max_lag) {
+            _ if !headway.is_advancing(now) => None,
+            true => Some(pace.min(headway.pace_max()) * share),
+            false => self.limits_surge.then(|| self.usual.max(pace.max(PACE_MIN) * share)),
         };
         self.tables = tables;
         self.balance = rate.map(|rate| {
-            let Balance { credit, spare } = self.balance.unwrap_or(Balance { credit: rate, spare: 0.0 });
+            let Balance { credit, spare, .. } = self.balance.unwrap_or(Balance { rate, credit: rate, spare: 0.0 });
             Balance {
+                rate,
                 credit: (credit + rate * elapsed).min(rate * SAVED_SECONDS),
                 spare: (spare + rate * elapsed * SPARE_SHARE).min(rate.max(1.0)),
             }
@@ -143,7 +142,7 @@ impl Rations {
                     Ration {
                         tables: BTreeSet::new(),
                         usual,
-                        is_brisk: false,
+                        limits_surge: false,
                         neared: None,
                         was_behind: now,
                         reviewed: now,
@@ -174,6 +173,23 @@ impl Rations {
         self.by_fork.values().all(|ration| ration.admits(batch))
     }
 
+    /// Gives a test for the waiting batches, in their order: whether one would have to wait for more than so long.
+    pub fn forecast(&self) -> impl FnMut(&Batch, Duration) -> bool {
+        let mut balances = Vec::from_iter(self.by_fork.values().filter_map(|ration| Some((ration, ration.balance?))));
+        move |batch, wait_max| {
+            let is_hopeless = balances.iter().any(|(ration, Balance { rate, credit, spare })| {
+                let (rows, coming) = (ration.rows_of(batch), rate * wait_max.as_secs_f64());
+                credit + coming <= 0.0 && rows > (spare + coming * SPARE_SHARE).clamp(0.0, rate.max(1.0))
+            });
+            for (ration, balance) in balances.iter_mut().filter(|_| !is_hopeless) {
+                let rows = ration.rows_of(batch);
+                balance.credit -= rows;
+                balance.spare -= if rows <= balance.rate.max(1.0) { rows } else { 0.0 };
+            }
+            is_hopeless
+        }
+    }
+
     /// A fork for which this batch must wait.
     pub fn holder_of(&self, batch: &Batch) -> Option<&TeamId> {
         self.by_fork.iter().find(|(_, ration)| !ration.admits(batch)).map(|(team, _)| team)
@@ -187,7 +203,7 @@ impl Rations {
     pub fn charge(&mut self, batch: &Batch) {
         for ration in self.by_fork.values_mut() {
             let rows = ration.rows_of(batch);
-            if let Some(Balance { credit, spare }) = &mut ration.balance {
+            if let Some(Balance { credit, spare, .. }) = &mut ration.balance {
                 *spare = if *credit > 0.0 { *spare } else { (*spare - rows).max(0.0) };
                 *credit -= rows;
             }
@@ -311,6 +327,46 @@ mod tests {
             assert_eq!(scene.run(40, 100_000, 0), 1.0);
         }
         assert!(scene.headway.standstill() > MAX_LAG);
+    }
+
+    #[test]
+    fn spinner_after_slow_row_closes_its_table_for_under_two_seconds() {
+        let mut scene = Scene::new();
+        for _ in 0..3 {
+            scene.run(1, 1000, 100);
+            scene.run(2, 1000, 0);
+            assert_eq!(scene.run(70, 1000, 0), 1.0);
+        }
+        assert!(scene.headway.standstill() > MAX_LAG, "it holds nobody back, so it must not go on for ever");
+    }
+
+    #[test]
+    fn new_leader_forgets_standstill_no_more() {
+        let mut scene = Scene::new();
+        (scene.headway, scene.sighting.stuck) = (Headway::new(scene.now, true), MAX_LAG * 2);
+        scene.run(1, 1000, 100);
+        scene.run(9, 1000, 0);
+        assert!(scene.headway.standstill() > MAX_LAG);
+    }
+
+    #[test]
+    fn flood_of_fork_holds_other_tables_back_no_more_since_few_of_its_batches_wait() {
+        let mut scene = Scene::new();
+        scene.run(20, 100_000, 10_000);
+        for (rows, waiting) in [(20_000, 0..2), (1000, 1..25)] {
+            let mut is_hopeless = scene.rations.forecast();
+            let mut waits = |table, rows| !is_hopeless(&batch(table, rows), Duration::from_secs(2));
+            assert!(waiting.contains(&(0..100).filter(|_| waits(1, rows)).count()));
+            assert!(waits(2, 1_000_000));
+        }
+    }
+
+    #[test]
+    fn slow_fork_lets_whole_flood_in_no_more() {
+        let mut scene = Scene::new();
+        scene.run(20, 100, 500);
+        scene.run(5, 100_000, 500);
+        assert!(scene.run(30, 100_000, 500) < 0.02);
     }
 
     #[test]

@@ -109,7 +109,9 @@ pub struct CatchUp {
     /// The team had no members before.
     pub is_first: bool,
     epoch: Epoch,
+    /// When the move or the failure began, and when the generation did.
     began: Instant,
+    started: Instant,
     pub rebalances: Vec<Rebalance>,
 }
 
@@ -310,7 +312,12 @@ impl Steering {
             }
             Diagnosis::Sound => {
                 let behind = admission.backlog_age(now);
-                match self.moving.take_if(|moving| moving.is_due(now, &checkpoint, !records.is_empty(), behind)) {
+                // The last move was for a slow worker too, and no epoch has finished since.
+                let is_repeated = self.catch_up.as_ref().is_some_and(|last| {
+                    stall.length > now - last.started && last.rebalances.iter().any(|it| it.cause == Cause::Slow)
+                });
+                let stalled = is_repeated.then_some(stall.length);
+                match self.moving.take_if(|it| it.is_due(now, &checkpoint, !records.is_empty(), behind, stalled)) {
                     Some(Move { target, began, steps_back, .. }) => {
                         self.hurried.extend(target.gains(ledger.members).into_keys().filter(|_| steps_back));
                         (target, began, false)
@@ -375,6 +382,7 @@ impl Steering {
             is_first,
             epoch: self.catch_up_epoch(ledger, is_first),
             began,
+            started: now,
             rebalances,
         });
         records.push(ReplicaRecord::Members(Arc::new(members)));
@@ -418,7 +426,19 @@ impl Steering {
         let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
             let is_stuck = lags && ledger.id.team.is_fork() && !moving.steps_back && now - moving.began > LATE;
+            // A member that has turned slow during the handover may never end it.
+            let is_slow = |worker: &Identity| {
+                self.roster.process(worker).is_some_and(|known| known.speed.is_slow()) && !wanted().contains(worker)
+            };
+            let waits_for_slow_member = moving.preloaded.is_some_and(|since| now - since > LATE)
+                && !moving.target.sheds_slow_worker()
+                && moving
+                    .target
+                    .workers()
+                    .iter()
+                    .any(|worker| is_slow(worker) && ledger.members.workers.contains(worker));
             is_stuck
+                || waits_for_slow_member
                 || !moving.target.is_possible(now, &self.roster)
                 || moving.last_epoch.is_none() && must_yield(&moving.target)
                 || moving.sheds_wanted_worker(wanted)
@@ -621,6 +641,9 @@ impl Steering {
         self.mirrors = Mirrors::start(&mut self.roster, ledger);
         self.suspects.clear();
         self.skew.note_placement(now);
+        for worker in ledger.members.workers.iter().filter(|_| self.doctor.warden.is_wary()) {
+            self.roster.order_member(worker, Order::Beware);
+        }
         self.keep_preloads_of_joiners(now, ledger);
     }
 
@@ -694,6 +717,46 @@ mod tests {
         let mut steering = Steering { dispatched: Epoch(64), ..Steering::new(&config, now, Term(1), &ledger) };
         steering.order_save(now, &ledger, &Admission::new(now, Epoch(7), 0));
         assert_eq!(steering.saving.map(|save| save.step), Some(Epoch(8).into()));
+    }
+
+    /// One after another turns slow, every three seconds, during an epoch that gives no checkpoint.
+    #[test]
+    fn slow_workers_restart_large_epoch_ever_more_rarely() {
+        let worker = |incarnation| {
+            let (name, address, replica) = (format!("w{incarnation}").into(), "host:1".into(), Replica::default());
+            Identity { name, address, replica, incarnation, threads: 1, memory_budget: 1 << 30 }
+        };
+        let (mut ledger, began) = (Ledger::default(), Instant::now());
+        let (workers, weights) = (Vec::from_iter((0..32).map(worker)), vec![Members::THREAD_WEIGHT; 32]);
+        let owners = Vec::from_iter((0..VNODES).map(|vnode| Rank(vnode as u16 % 32))).into();
+        ledger.default_mut().members = Arc::new(Members { workers, weights, owners, ..Members::default() });
+        let mut steering =
+            Steering::new(&Config::new("c".into(), "c".into()), began, Term(1), &ledger.default_replica());
+        let (mut admission, mut restarts) = (Admission::new(began, Epoch(0), 0), vec![0]);
+        steering.dispatched = Epoch(1);
+        admission.observe_progress(began, Epoch(1));
+        for tick in 0..900 {
+            let (now, roster) = (began + Duration::from_millis(100 * tick), &mut steering.roster);
+            for number in 0..32 {
+                let peer = Peer::Accepted(number);
+                if !roster.knows(&peer) {
+                    roster.hello(now, peer.clone(), worker(number), Progress::default());
+                    roster.note_reached(now, number);
+                }
+                let known = roster.heard_from(now, &peer).unwrap();
+                known.progress.hosted = steering.moving.as_ref().map(|it| it.round);
+                known.vitals.pace.effort = 1.0;
+                known.vitals.disk_error = (number < tick / 30).then(String::new);
+            }
+            for record in steering.decide(now, &ledger.default_replica(), &admission, Generation(tick)) {
+                if let ReplicaRecord::Members(members) = record {
+                    ledger.default_mut().members = members;
+                    steering.started(now, &ledger.default_replica());
+                    restarts.push(tick / 10);
+                }
+            }
+        }
+        assert!((4..=7).contains(&restarts.len()), "it began again at the seconds {restarts:?}");
     }
 
     /// The member finishes no epoch meanwhile, as if each took minutes.

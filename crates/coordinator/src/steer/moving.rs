@@ -139,9 +139,21 @@ impl Move {
     }
 
     /// A large epoch is not waited for: any checkpoint within it will do, if that `is_fresh`.
-    pub fn is_due(&self, now: Instant, checkpoint: &Checkpoint, is_fresh: bool, backlog_age: Duration) -> bool {
-        let is_held_up =
-            self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX || backlog_age > FAR_BEHIND);
+    ///
+    /// `stalled` is for how long an epoch has been unfinished that a slow worker has cost its work once already. The next one
+    /// then gets as long again for a checkpoint, or workers that are slow by turns would keep it from ever finishing.
+    pub fn is_due(
+        &self,
+        now: Instant,
+        checkpoint: &Checkpoint,
+        is_fresh: bool,
+        backlog_age: Duration,
+        stalled: Option<Duration>,
+    ) -> bool {
+        let is_held_up = self.preloaded.is_some_and(|since| match stalled {
+            Some(stalled) => now - since > stalled / 2,
+            None => now - since > SLOW_HANDOVER_MAX || backlog_age > FAR_BEHIND,
+        });
         self.last_epoch == Some(checkpoint.epoch)
             || self.preloaded.is_some() && checkpoint.within.is_some() && is_fresh
             || is_held_up && self.target.sheds_slow_worker()

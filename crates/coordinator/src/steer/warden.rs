@@ -56,6 +56,9 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(4);
 /// also die by chance, and more often during long work than during much allocation.
 const DEATHS_WHILE_GROWING: usize = 3;
 const DEATHS_WHILE_RUNNING: usize = 12;
+/// After so many with no checkpoint in between, the members are told to [beware](freshet_protocol::control::Order::Beware).
+/// Those deaths may have come too soon for any report, so they count against a suspect that all later ones name.
+const DEATHS_UNTIL_WARY: usize = 3;
 /// A replay does without what has been dropped once workers have died in it more often than this.
 const DEATHS_IN_REPLAY: usize = 5;
 /// What has been dropped is stopped in older epochs too, once no epoch has finished for this long, and the workers have spent
@@ -251,6 +254,8 @@ pub struct Warden {
     disk_full_since: Option<Instant>,
     /// What the members that died were busy with, once for each generation and culprit.
     deaths: Vec<(Generation, Suspect)>,
+    /// The newest checkpoint, and the generations in which a member has died since.
+    unsaved_deaths: (Step, BTreeSet<Generation>),
     /// The generations in which a member has died, since an epoch last finished.
     fatal_generations: BTreeSet<Generation>,
     /// How much more time the members have lately spent on what has been dropped than on anything else.
@@ -263,6 +268,11 @@ pub struct Warden {
 impl Warden {
     pub fn note_loss(&mut self, now: Instant, members_before: usize) {
         self.before_loss = Some((members_before, now));
+    }
+
+    /// Whether the members keep dying before they can write a checkpoint.
+    pub fn is_wary(&self) -> bool {
+        self.unsaved_deaths.1.len() >= DEATHS_UNTIL_WARY
     }
 
     /// Whether a member of this generation has died while it reported a suspect.
@@ -370,7 +380,11 @@ impl Warden {
         if standstill < STUCK_AFTER / 4 {
             self.fatal_generations.clear();
         }
+        if self.unsaved_deaths.0 != ledger.newest_checkpoint().step() {
+            self.unsaved_deaths = (ledger.newest_checkpoint().step(), BTreeSet::new());
+        }
         for progress in roster.last_words(ledger.members) {
+            self.unsaved_deaths.1.insert(generation);
             self.fatal_generations.insert(generation);
             let is_new =
                 |suspect: &&Suspect| !self.deaths_of(&suspect.culprit).any(|(died_in, _)| *died_in == generation);
@@ -390,7 +404,9 @@ impl Warden {
         let suspects = self.deaths.iter().filter(|(died_in, _)| *died_in == ledger.members.generation);
         suspects.map(|(_, suspect)| &suspect.culprit).filter(|culprit| {
             let growing = self.deaths_of(culprit).filter(|(_, suspect)| suspect.evidence == Evidence::Growing);
-            growing.count() >= DEATHS_WHILE_GROWING || self.deaths_of(culprit).count() >= DEATHS_WHILE_RUNNING
+            let named = self.deaths_of(culprit).count();
+            let unnamed = self.unsaved_deaths.1.len().saturating_sub(named).min(DEATHS_UNTIL_WARY);
+            growing.count() >= DEATHS_WHILE_GROWING || named + unnamed >= DEATHS_WHILE_RUNNING
         })
     }
 

@@ -35,12 +35,13 @@ pub fn catch_aborts() {
     unsafe { libc::signal(libc::SIGABRT, on_abort as *const () as libc::sighandler_t) };
 }
 
-/// Says that this thread has just spent so much CPU time on something that no view is to answer for, such as swapping.
+/// Says that this thread has just spent so much CPU time on swapping, for which no view is to be stopped.
 /// It may be called in a signal handler.
 pub fn excuse_cpu_time(time: Duration) {
     // SAFETY: the pointer is set only while `noting` borrows the probe, and that call is further up this stack.
     if let Some(probe) = unsafe { PROBE.get().as_ref() } {
         probe.excused_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+        probe.paging_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 }
 

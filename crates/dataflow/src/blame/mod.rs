@@ -89,6 +89,8 @@ pub struct Limits {
     pub interrupted: AtomicBool,
     /// As [`Inspection::has_advanced`](freshet_protocol::engine::Inspection::has_advanced), until the watchdog passes it on.
     has_advanced: AtomicBool,
+    /// As [`Watchdog::beware`](freshet_protocol::engine::Watchdog::beware).
+    is_wary: AtomicBool,
     /// Until the watchdog passes it on.
     suspect: Mutex<Option<Suspect>>,
     /// The newest epoch that was open when views were last forked off or stopped, and how often that has happened since one
@@ -114,6 +116,8 @@ pub struct Probe {
     uncharged: AtomicU64,
     /// In nanoseconds: what [`excuse_cpu_time`] has been told since the watchdog last looked.
     excused_nanos: AtomicU64,
+    /// The same since the lane last charged CPU time.
+    paging_nanos: AtomicU64,
     /// The CPU clock of the thread that is running the lane, or zero while none is.
     clock: AtomicI32,
     /// That thread is judging what it has used. The time for that is no view's.
@@ -190,6 +194,7 @@ impl Probe {
         self.calm();
         self.reads.copy_from(&Reads::default());
         self.uncharged.store(0, Relaxed);
+        self.paging_nanos.store(0, Relaxed);
         self.is_reviewing.store(false, Relaxed);
     }
 

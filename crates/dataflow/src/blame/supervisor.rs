@@ -20,7 +20,7 @@ use freshet_scalar::Program;
 
 use super::advance::Advance;
 use super::pairs::{self, Heaviest, PairSample, Use};
-use super::turns::Turn;
+use super::turns::{PAGING_NANOS_MAX, Turn};
 use super::{Limits, ORDINARY_NANOS_PER_ROW, Probe, Reads, Site, Wiring, abort, lock, watchdog};
 
 /// Allocations are charged in steps of at least this size.
@@ -56,6 +56,11 @@ const WIDELY_SHARED_VIEWS: usize = 8;
 const WIDELY_SHARED_ROOMS: u64 = 3;
 /// Once an epoch has been delayed this often, a costly view takes all those with it that are fused into its operator.
 const SINGLE_DELAYS_MAX: u32 = 5;
+/// A wary lane looks for a suspect once a stage has allocated this much, and whenever that has doubled.
+const WARY_BYTES_MIN: i64 = 1 << 20;
+/// It waits up to so many times this long for the watchdog to take its suspect, and once more for the report to leave.
+const REPORT_WAITS_MAX: u32 = 50;
+const REPORT_WAIT: Duration = Duration::from_millis(4);
 
 /// Nanoseconds or bytes, by the exploding join that caused them if there was one, and by site.
 type Charges = BTreeMap<(Option<usize>, Site), i64>;
@@ -93,6 +98,9 @@ struct Supervisor {
     reviewed_bytes: i64,
     /// The stage has been seen to take more than its room, which brings one review forward.
     has_passed_room: bool,
+    /// The suspect that it has waited to have reported, and the allocated bytes at which it looks again.
+    announced: Option<(Culprit, Evidence)>,
+    wary_bytes: i64,
     advance: Advance,
     turn: Option<Turn>,
     /// For the joins that have been judged, what [`Wiring::wanted_pairs`] and [`Wiring::narrower`] gave.
@@ -143,6 +151,8 @@ pub fn supervise<T>(
         excess_bytes: 0,
         reviewed_bytes: 0,
         has_passed_room: false,
+        announced: None,
+        wary_bytes: WARY_BYTES_MIN,
         advance: Advance::new(round, &probe.reads),
         turn: None,
         wanted_pairs: RefCell::default(),
@@ -174,9 +184,11 @@ impl Supervisor {
         let growth = i64::try_from(allocated).unwrap_or(i64::MAX).min(1 << 50) - self.allocated;
         if growth.abs() >= CHARGE_BYTES_MIN {
             self.charge_memory(growth)?;
-            if growth > 0 && self.turn.is_none() {
-                self.turn = Turn::wait_if_needed(&self.limits, &self.probe)?;
-            }
+        }
+        if (growth >= CHARGE_BYTES_MIN || self.probe.paging_nanos.load(Relaxed) > PAGING_NANOS_MAX)
+            && self.turn.is_none()
+        {
+            self.turn = Turn::wait_if_needed(&self.limits, &self.probe)?;
         }
         if self.probe.uncharged.load(Relaxed) > 0 {
             self.charge_cpu()?;
@@ -216,9 +228,15 @@ impl Supervisor {
         self.probe.is_reviewing.store(false, Release);
     }
 
+    /// Whether the stage itself has outgrown its memory, outside a fork. The swapping is then its own doing, and no neighbour's.
+    fn swaps_beside_others(&self) -> bool {
+        self.has_passed_room && !self.limits.is_fork.load(Relaxed)
+    }
+
     /// Charges the present site with the CPU time that the watchdog has seen.
     fn take_cpu_time(&mut self) {
-        let (seen, rebate) = (self.probe.uncharged.swap(0, Relaxed), self.cpu.rebate.get());
+        let paging = self.probe.paging_nanos.swap(0, Relaxed) * u64::from(self.swaps_beside_others());
+        let (seen, rebate) = (self.probe.uncharged.swap(0, Relaxed) + paging, self.cpu.rebate.get());
         self.cpu.rebate.set(rebate.saturating_sub(seen));
         if seen > rebate {
             Self::charge(&self.probe, &mut self.cpu.charges, (seen - rebate) as i64);
@@ -241,6 +259,10 @@ impl Supervisor {
         let own_excess = (self.allocated - self.probe.reads.memory() as i64).max(0);
         let excess = add(&self.limits.excess, own_excess - self.excess_bytes);
         self.excess_bytes = own_excess;
+        if self.allocated >= self.wary_bytes && self.limits.is_wary.load(Relaxed) {
+            self.wary_bytes = 2 * self.allocated;
+            self.review(Self::announce_suspect);
+        }
         let passes_room =
             total > self.limits.memory_room.load(Relaxed) && !std::mem::replace(&mut self.has_passed_room, true);
         let review_bytes = (REVIEW_BYTES / self.limits.lanes as i64).max(LANE_REVIEW_BYTES_MIN);
@@ -250,6 +272,21 @@ impl Supervisor {
         let (verdict, took) = self.review(|this| this.review_memory(total, excess));
         self.reviewed_bytes = self.allocated + (took.as_nanos() as i64 * BYTES_PER_REVIEW_NANO - review_bytes).max(0);
         verdict
+    }
+
+    /// Names what takes the most memory, and waits until the leader has been told. The process may be killed right afterwards.
+    fn announce_suspect(&mut self) {
+        let Some(leader) = self.users(&self.memory).max_by_key(|user| user.amount) else { return };
+        let is_swelling = leader.amount > RUNAWAY_FACTOR * self.probe.reads.memory();
+        let evidence = if is_swelling { Evidence::Swelling } else { Evidence::Running };
+        let suspect = (self.without_bystanders(leader, &self.memory), evidence);
+        if self.announced.replace(suspect.clone()).is_none_or(|before| before != suspect) {
+            self.suspect(suspect.0, evidence);
+            for _ in (0..REPORT_WAITS_MAX).take_while(|_| lock(&self.limits.suspect).is_some()) {
+                std::thread::sleep(REPORT_WAIT);
+            }
+            std::thread::sleep(REPORT_WAIT);
+        }
     }
 
     /// `total` and `excess` are as [`Limits::allocated`] and [`Limits::excess`].
@@ -268,7 +305,12 @@ impl Supervisor {
         let allowed = if leader.amount > FLAGRANT_FACTOR * in_proportion { 0 } else { EXCESS_BYTES_ALLOWED };
         let runs_away =
             leader.amount > RUNAWAY_FACTOR * in_proportion && excess > memory_room.max(allowed) * rooms(&leader);
-        if runs_away && leader.amount >= excess / parts {
+        // Proof of that would come at the pace of the swap file. A fork needs none, and the other views are waiting.
+        let holds_up = leader.amount > (RUNAWAY_FACTOR * in_proportion).max(total / parts)
+            && self.swaps_beside_others()
+            && total > memory_room * rooms(&leader)
+            && matches!(&leader.culprit, Culprit::Views(views) if self.wiring.serves_others_than(views));
+        if runs_away && leader.amount >= excess / parts || holds_up {
             return Err(self.out_of_memory(leader));
         }
         if self.allocated >= REVIEW_BYTES && 2 * leader.amount >= self.allocated as u64 {
@@ -327,9 +369,10 @@ impl Supervisor {
         // The pairs of an exploding join are out of all proportion to the rows that it has read.
         let explodes = user.join.is_some() && self.probe.exploding.load(Relaxed) > 0;
         let rows = if explodes { 0 } else { self.probe.reads.rows() };
-        let allowance = self.limits.cpu_allowance(self.epoch, rows);
-        // If the lane has only a part of a core, the other views have waited that long well before it has used as much.
-        let is_overdue = explodes && self.began.is_some_and(|began| began.elapsed() > allowance);
+        let allowance = self.limits.cpu_allowance(self.epoch, if self.swaps_beside_others() { 0 } else { rows });
+        // If the lane has only a part of a core or waits for the disk, the other views have waited that long well before it has used as much.
+        let is_overdue =
+            (explodes || self.swaps_beside_others()) && self.began.is_some_and(|began| began.elapsed() > allowance);
         let allowance = u64::try_from(allowance.as_nanos()).ok()? / if is_overdue { 2 } else { 1 };
         let (views, amount) = match (user.join, &user.culprit) {
             _ if user.amount <= allowance => return None,

@@ -1,4 +1,4 @@
-//! Lets one lane at a time go on with a stage that has outgrown its memory.
+//! Lets one lane at a time go on with a stage that has outgrown its memory, or whose state is in the swap file.
 //!
 //! What such a stage allocates goes to the swap file. Many lanes would evict each other's pages, and wait for each other in
 //! the kernel. A runaway would also grow on every lane before any of them had seen enough of it.
@@ -13,6 +13,8 @@ use super::{Limits, Probe, thread_cpu_time};
 
 /// How often a lane that waits looks whether it may go on.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A lane needs the turn once it has spent this long on paging, between two charges of its CPU time.
+pub(super) const PAGING_NANOS_MAX: u64 = 500_000;
 
 #[derive(Default)]
 pub struct Turns {
@@ -28,9 +30,10 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// Waits for the turn. It gives none if the stage fits in its room.
+    /// Waits for the turn. It gives none if the stage fits in its room, and the lane hardly pages.
     pub fn wait_if_needed(limits: &Arc<Limits>, probe: &Probe) -> Result<Option<Turn>, Halt> {
-        while limits.allocated.load(Relaxed).max(0) as u64 > limits.memory_room.load(Relaxed) {
+        let is_paging = probe.paging_nanos.load(Relaxed) > PAGING_NANOS_MAX;
+        while is_paging || limits.allocated.load(Relaxed).max(0) as u64 > limits.memory_room.load(Relaxed) {
             if limits.interrupted.load(Relaxed) {
                 return Err(Halt::Interrupted);
             } else if !limits.turns.is_taken.swap(true, Relaxed) {
@@ -86,6 +89,15 @@ mod tests {
         assert_eq!(gets_turn_after(&mut || limits.interrupted.store(true, Relaxed)), None);
         limits.interrupted.store(false, Relaxed);
         assert_eq!(gets_turn_after(&mut || first = None), Some(true));
+    }
+
+    /// A step is small enough for its room, however much of the state that it touches has been swapped out.
+    #[test]
+    fn threaded_flush_passes_memory_never_since_a_lane_that_pages_takes_the_turn() {
+        let (limits, probe) = (Arc::new(Limits::new(Duration::ZERO, 32)), Probe::default());
+        limits.begin_stage(100, false, false);
+        probe.paging_nanos.store(2 * PAGING_NANOS_MAX, Relaxed);
+        assert!(matches!(Turn::wait_if_needed(&limits, &probe), Ok(Some(_))));
     }
 
     /// Lanes that wait in other views' operators used to outvote the one that was stuck on a dropped view.

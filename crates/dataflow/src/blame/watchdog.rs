@@ -110,6 +110,10 @@ impl Watchdog for LaneWatchdog {
         self.limits.interrupted.store(true, Relaxed);
     }
 
+    fn beware(&mut self, is_wary: bool) {
+        self.limits.is_wary.store(is_wary, Relaxed);
+    }
+
     fn inspect(&mut self) -> Inspection {
         let suspect = lock(&self.limits.suspect).take();
         let has_advanced = self.limits.has_advanced.swap(false, Relaxed);

@@ -209,12 +209,12 @@ impl Scene {
     }
 
     /// Stands in for the kernel's out-of-memory killer.
-    async fn kill_large_workers_until_a_stop(&mut self) {
+    async fn kill_large_workers_until_a_stop(&mut self, limit_mib: u64) {
         let client = self.cluster.client();
         let kernel = async {
             loop {
                 for name in self.cluster.running(Role::Worker) {
-                    if resident_mib(self.cluster.process_id(&name).unwrap()) > 400 {
+                    if resident_mib(self.cluster.process_id(&name).unwrap()) > limit_mib {
                         self.cluster.restart(&name).unwrap();
                     }
                 }
@@ -543,14 +543,61 @@ async fn a_runaway_that_is_spread_over_many_threads_is_stopped_within_the_budget
     .await;
 }
 
+#[tokio::test]
+async fn many_threads_keep_a_small_worker_within_its_budget_through_steps_and_flushes() {
+    let mut scene = Scene::with_threads(1, 64, "32MiB", "4GiB", "2s").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(n) FROM
+             (SELECT lag(id) OVER (PARTITION BY id % 50000 ORDER BY repeat('p', 400) || id) AS n FROM t) x",
+        )
+        .await;
+    within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
+        scene.run("INSERT INTO t SELECT generate_series(1, 150000)").await;
+        assert_eq!(scene.run_once_computed("TABLE v").await, json!([[100_000]]));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn spinner_on_swapped_memory_is_forked_off() {
+    let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "2s").await;
+    let wide = "(SELECT k, repeat('y', 5000 * k) || id AS body FROM t)";
+    scene
+        .run(&format!(
+            "CREATE TABLE t (id INT, k INT); CREATE MATERIALIZED VIEW v AS
+             SELECT count(*) FROM {wide} a JOIN {wide} b USING (k) WHERE least(a.body, b.body) = ''"
+        ))
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 70000), 1").await;
+    assert_eq!(scene.forked().await, ["v"]);
+}
+
 /// The workers believe that they have far more memory than the kernel lets them have.
 #[tokio::test]
 async fn a_view_that_gets_its_workers_killed_is_found() {
     let mut scene = Scene::new(2, "64GiB", "1h").await;
     scene.widen_the_dimension().await;
-    scene.kill_large_workers_until_a_stop().await;
+    scene.kill_large_workers_until_a_stop(400).await;
     assert_eq!(scene.stops().await, ["named worker_died"]);
     assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
+}
+
+#[tokio::test]
+async fn early_deaths_stop_the_view_that_causes_them() {
+    let mut scene = Scene::new(1, "64GiB", "2s").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t;
+             CREATE MATERIALIZED VIEW wide AS SELECT DISTINCT repeat(id::text, n) FROM t; INSERT INTO t VALUES (0, 1)",
+        )
+        .await;
+    scene.beat().await;
+    let limit_mib = resident_mib(scene.cluster.process_id("w1").unwrap()) + 24;
+    scene.run("INSERT INTO t SELECT generate_series(1, 4000), 40000").await;
+    scene.kill_large_workers_until_a_stop(limit_mib).await;
+    assert_eq!(scene.stops().await, ["wide worker_died"]);
+    assert_eq!(scene.run("TABLE counted").await, json!([[4001]]));
 }
 
 /// An allocation that fails aborts the process, which no `catch_unwind` sees.

@@ -164,6 +164,7 @@ params! {
         let (array, mask) = (arg.array.as_string::<i32>(), arg.mask());
         move |row: usize| {
             // Only functions of text can take long over one batch.
+            freshet_limits::note_computed(1);
             freshet_limits::interruption_point();
             array.value(row & mask)
         }

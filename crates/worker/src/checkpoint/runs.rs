@@ -5,8 +5,7 @@ use std::sync::Arc;
 use freshet_protocol::runs::{RunChange, RunError, RunJob, RunWriter};
 use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Object, Store};
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 
@@ -20,6 +19,9 @@ const OBJECT_SHARE: u64 = 32;
 const OBJECT_BYTES_MIN: u64 = 2 << 20;
 const OBJECT_BYTES_MAX: u64 = 16 << 20;
 const UPLOADS_MAX: usize = 2;
+/// So many jobs may run at once, and one more for each so many bytes of the memory budget.
+const JOBS_MIN: u64 = 4;
+const BUDGET_BYTES_PER_JOB: u64 = 32 << 20;
 
 /// Where the runs of jobs go.
 #[derive(Clone)]
@@ -29,6 +31,7 @@ pub struct Destination {
     pub draft: Draft,
     cache: Option<Arc<DiskCache>>,
     object_bytes: u64,
+    jobs_max: usize,
 }
 
 impl Destination {
@@ -40,12 +43,14 @@ impl Destination {
             draft,
             cache: config.cache.clone(),
             object_bytes: share.clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
+            jobs_max: (JOBS_MIN + config.memory_budget / BUDGET_BYTES_PER_JOB) as usize,
         }
     }
 
-    /// Runs the jobs at once, and returns when all their runs are durable. Dropping the future abandons them.
+    /// Runs the jobs side by side, and returns when all their runs are durable. Dropping the future abandons them.
     pub async fn run(self, jobs: Vec<RunJob>, born: Epoch) -> Result<Vec<RunChange>, RunError> {
-        Ok(try_join_all(jobs.into_iter().map(|job| self.run_one(job, born))).await?.concat())
+        let jobs = Vec::from_iter(jobs.into_iter().map(|job| self.run_one(job, born)));
+        stream::iter(jobs).buffered(self.jobs_max).try_concat().await
     }
 
     async fn run_one(&self, job: RunJob, born: Epoch) -> Result<Vec<RunChange>, RunError> {

@@ -72,7 +72,8 @@ impl Leader {
         } else if waited > OVERLOADED_AFTER || self.sealer.is_paused {
             (ClusterState::Overloaded, "room for more input, in all teams that hold producers back".to_owned())
         } else {
-            return None;
+            let fork = self.sealer.limiting_fork(now).filter(|fork| fork.trunk() == crew.id.team)?;
+            (ClusterState::Overloaded, format!("the fork {fork} to catch up"))
         })
     }
 }

@@ -119,7 +119,7 @@ async fn so_it_is_if_they_die_within_their_budget() {
     let mut scene = Scene::new(1, "64GiB", "1h").await;
     scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', n) FROM t")).await;
     scene.run("INSERT INTO t SELECT generate_series(1, 20000), 100000").await;
-    scene.kill_large_workers_until_a_stop().await;
+    scene.kill_large_workers_until_a_stop(400).await;
     assert_eq!(scene.stops().await, ["v worker_died"]);
 }
 
