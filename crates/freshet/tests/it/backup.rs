@@ -173,8 +173,10 @@ async fn long_outage_overtakes_restored_cluster() {
     let (directory, cluster) = cluster(|layout| layout).await;
     let (original, views, far_ahead) = (cluster.client(), ["totals".into()], Some(1 << 52));
     original.sql(SCHEMA).await.unwrap();
-    let soon = original.status().await.unwrap().sealed_epoch + 1_000_000;
+    let soon = original.status().await.unwrap().sealed_epoch + 100;
     assert!(original.fetch(&views, Some(soon), Duration::from_millis(100)).await.unwrap().is_empty());
+    let foreign = original.fetch(&views, Some(soon + 1_000_000), PATIENCE).await.unwrap();
+    assert!(matches!(foreign[..], [Message::Snapshot { .. }, ..]), "{foreign:?}");
     for arguments in ["backup --store store --to backup", "restore --from backup --store new"] {
         succeeds(freshet(arguments).current_dir(&directory));
     }
