@@ -7,4 +7,4 @@ A view that can have only one row has an empty key, so every row of the table ha
 Its row is now found by all its former values, which the event has. So is a row with NULL in its key. If any staged row matches several, the sink waits. Both kinds are now updated in place. They were deleted and inserted with each change, which lost what the user had in other columns.
 A snapshot still deletes them, once the table has been proved to be the sinks' own.
 
-If the user edits the one row in a column of the view, it becomes hers, and the sink inserts another. Each deleted row is looked up once more, which was not measured. The tests are `one_row_view_deletes_users_rows` and `null_key_deletes_users_rows` in `sink_destinations`.
+Values alone turned out [not to be enough](3911-what-a-test-of-the-sinks-fixes-found.md). Each deleted row is looked up once more, which was not measured. The tests are `one_row_view_deletes_users_rows` and `null_key_deletes_users_rows` in `sink_destinations`.

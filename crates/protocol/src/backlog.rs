@@ -168,6 +168,8 @@ pub struct DoubtedRows {
     pub columns: Vec<usize>,
     /// Of those values, encoded as a key.
     pub hash: u64,
+    /// Whether sound rows may go into the same rows of the view, as they do into a group.
+    pub are_shared: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

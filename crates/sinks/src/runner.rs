@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::gaps::Judged;
-use crate::destination::{Destination, Target};
+use crate::destination::{Destination, IDLE_CHECK_INTERVAL, Target};
 use crate::events::{Chunk, Decoded, Position};
 use crate::lease::Lease;
 use crate::{kafka, parquet, postgres, webhook};
@@ -224,7 +224,13 @@ impl Runner<'_> {
             if span.map(|span| span.upto) == outstanding.ready {
                 tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))
                     .await;
+                let mut checked = Instant::now();
                 while self.backlogs.checkpoint().await <= checkpoint {
+                    // A cluster that rests makes no checkpoint, but its destinations may still change.
+                    if checked.elapsed() > IDLE_CHECK_INTERVAL && self.target.known().commits > 0 {
+                        destination.commit(self.target.known().position).await?;
+                        checked = Instant::now();
+                    }
                     sleep(CHECKPOINT_POLL_INTERVAL).await;
                 }
             }

@@ -28,7 +28,17 @@ fn only_table(circuit: &Circuit, mut id: NodeId) -> Option<TableId> {
             (Task::Op(Op::Filter(_) | Op::Project(_) | Op::Aggregate(_) | Op::Union), [input]) => input.node,
             (Task::Sink(_) | Task::Select(_) | Task::Partials(_), [input]) => input.node,
             (Task::Totals(totals), [input]) if totals.rankings.is_empty() => input.node,
+            // An aggregate without `GROUP BY` also reads a constant, so that it has a row for no input.
+            (Task::Totals(totals), [input, other]) if totals.group.is_empty() && is_constant(circuit, other.node) => {
+                input.node
+            }
             _ => return None,
         };
     }
+}
+
+fn is_constant(circuit: &Circuit, id: NodeId) -> bool {
+    let node = &circuit.graph().nodes[&id];
+    matches!(node.task, Task::Op(Op::Values(_)) | Task::Partials(_))
+        && node.inputs.iter().all(|input| is_constant(circuit, input.node))
 }

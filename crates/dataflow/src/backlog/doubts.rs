@@ -21,6 +21,7 @@ pub struct Ways(BTreeMap<Origin, Vec<Way>>);
 struct Way {
     backlog: BacklogId,
     known: Vec<KnownColumn>,
+    is_shared: bool,
 }
 
 /// A column of the view whose value follows from the failed row.
@@ -37,11 +38,15 @@ impl Ways {
         let sinks = circuit.catalog.sinks.by_name.values().filter(|sink| sink.run.is_ok() && !sink.settings.is_keyed());
         let mut ways = BTreeMap::<Origin, Vec<Way>>::new();
         for view in sinks.flat_map(|sink| &sink.views).filter(|view| circuit.sinks.contains_key(&view.view)) {
-            for (stream, lineage) in lineages(circuit.graph(), view) {
+            for (stream, lineage, is_shared) in lineages(circuit.graph(), view) {
                 for output in [Some(stream.output), None] {
                     let columns = identity(view).into_iter().zip(&lineage);
                     let known = columns.filter_map(|(at, expr)| Some(KnownColumn::new(at, expr.as_ref()?))).collect();
-                    ways.entry((stream.node, output)).or_default().push(Way { backlog: view.backlog, known });
+                    ways.entry((stream.node, output)).or_default().push(Way {
+                        backlog: view.backlog,
+                        known,
+                        is_shared,
+                    });
                 }
             }
         }
@@ -71,7 +76,7 @@ impl Way {
                 key.extend_from_slice(codec.encode(&[value], 1).get(0));
             }
         }
-        DoubtedRows { columns, hash: key_hash(&key) }
+        DoubtedRows { columns, hash: key_hash(&key), are_shared: self.is_shared }
     }
 }
 
@@ -112,9 +117,11 @@ impl Doubts {
                 matches!(circuit.graph().nodes.get(&origin.0).map(|it| &it.task), Some(Task::Partials(_)));
             for way in ways.from(origin).filter(|_| count != 0) {
                 match i64::try_from(count).ok().filter(|_| !is_of_cells) {
-                    Some(count) => {
-                        self.add(way.backlog, DoubtedRows { columns: Vec::new(), hash: key_hash(&[]) }, count)
-                    }
+                    Some(count) => self.add(
+                        way.backlog,
+                        DoubtedRows { columns: Vec::new(), hash: key_hash(&[]), are_shared: true },
+                        count,
+                    ),
                     None => doubts.push((way.backlog, Doubt::Unknown)),
                 }
             }

@@ -93,7 +93,7 @@ pub(super) struct Sieve<'a> {
     at: (Epoch, Timestamp),
     /// By the columns of the rows in doubt, and then by the hash of those.
     failing: BTreeMap<Vec<usize>, BTreeMap<u64, Failing>>,
-    /// The hashes of the whole keys whose failed rows have changed in this epoch.
+    /// The hashes of the whole keys that are made of one row, which has failed or healed in this epoch.
     failed_keys: BTreeSet<u64>,
     withheld: BTreeMap<Key, Withheld>,
     withheld_bytes: usize,
@@ -251,10 +251,11 @@ impl<'a> Sieve<'a> {
                 *sum = sum.wrapping_add(count);
             }
         }
-        let whole_keys = changes.keys().filter(|rows| self.view.key.as_ref() == Some(&rows.columns));
+        let whole_keys =
+            changes.keys().filter(|rows| !rows.are_shared && self.view.key.as_ref() == Some(&rows.columns));
         self.failed_keys = whole_keys.map(|rows| rows.hash).collect();
         let mut freed = Vec::new();
-        for (DoubtedRows { columns, hash }, count) in changes {
+        for (DoubtedRows { columns, hash, .. }, count) in changes {
             let by_hash = self.failing.entry(columns).or_default();
             let Failing { errors, keys } = by_hash.remove(&hash).unwrap_or_default();
             match errors.wrapping_add(count) {

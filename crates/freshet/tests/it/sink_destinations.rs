@@ -169,3 +169,15 @@ fn a_sink_gets_past_the_values_that_postgresql_cannot_store() {
 fn null_key_deletes_users_rows() {
     check("lookalike_rows");
 }
+
+/// Also `before_trigger_stops_single_statement` and `skipped_updates_hide_truncate`.
+#[test]
+fn trigger_passes_for_foreign_key() {
+    check("triggers_on_own_tables");
+}
+
+/// Also `second_sink_doubles_one_row`.
+#[test]
+fn stamping_trigger_piles_up_rows() {
+    check("altered_unindexed_rows");
+}

@@ -33,3 +33,13 @@ fn an_error_that_a_replacement_ends_has_its_certain_events_sent() {
 fn an_error_of_too_many_rows_is_named_and_netted() {
     check("too_many_failed_rows");
 }
+
+#[test]
+fn sound_row_beside_failed_one_is_passed_over() {
+    check("sound_row_beside_failed_one");
+}
+
+#[test]
+fn failed_join_key_sends_false_delete() {
+    check("deferred_errors");
+}

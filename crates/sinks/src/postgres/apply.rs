@@ -3,9 +3,10 @@
 //! One statement does all of it. Foreign keys act at its end, so they see only the state that the views had together, in
 //! whatever order the tables and their rows refer to each other. [`super::cascades`] then checks what they have done.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -20,21 +21,52 @@ pub const MEND_ROW: &str = "Change that row, or replace the view by one that cle
 /// The staged rows of one table, among which no key comes twice. All names are quoted.
 ///
 /// No unique index matches a key with a NULL, nor the empty key of a view that can have only one row. Any number of the
-/// user's rows may have such a key, so the sink's own is found by all its former values.
+/// user's rows may have such a key, so [`FoundBy`] says how the sink's own is told from them.
 pub struct Staged<'a> {
     pub table: &'a str,
-    /// Its columns are `c0`, `c1` and so on, and `is_deleted`. If no index matches an updated row's key, `has_former` is
-    /// set, and `f0`, `f1` and so on have the former values.
+    /// Its columns are `c0`, `c1` and so on, and `is_deleted`. If no index matches an updated row's key, the array `former`
+    /// has the texts of its former values.
     pub staging: &'a str,
     pub columns: Vec<String>,
+    pub types: Vec<&'a str>,
+    pub found_by: FoundBy,
     pub key: &'a [usize],
-    /// For the rows that are deleted or have former values: which of the key's columns are NULL. `None` for a snapshot,
-    /// which deletes every row that it lacks.
-    pub null_patterns: Option<BTreeSet<Vec<bool>>>,
+    /// For the rows that are deleted or that no index matches: which of the key's columns are NULL.
+    pub null_patterns: BTreeSet<Vec<bool>>,
+    /// A snapshot deletes every row that it does not update through the index.
+    pub is_snapshot: bool,
     /// Those that only an earlier sink has written. They get their defaults back.
     pub lost_columns: Vec<String>,
     pub description: &'a Description,
     pub hasher: Hasher,
+}
+
+/// How a row is found whose key no index matches.
+#[derive(Clone, Copy, PartialEq)]
+pub enum FoundBy {
+    /// By all the values that it had in the view.
+    Values,
+    /// By its key, if it was in the view. The sink has sent all of that, so a lone row with the key is its own.
+    KeyIfSent,
+    /// By its key in any case, since sinks have written the whole table.
+    Key,
+}
+
+/// One of the sink's tables, whether it has staged rows or not.
+pub struct Own {
+    pub name: String,
+    pub hasher: Hasher,
+    /// Those of its view, without quotes.
+    pub columns: Vec<String>,
+}
+
+/// What earlier attempts have shown to be needed.
+#[derive(Default)]
+struct Care {
+    /// Each table has statements of its own. A trigger may not change a row that the same statement changes later.
+    is_apart: bool,
+    /// The checksum of each of the sink's tables before the change.
+    whole_tables: Option<Vec<Checksum>>,
 }
 
 /// One table's part of the statement.
@@ -56,23 +88,34 @@ struct Statement {
     sums: Vec<String>,
 }
 
-/// Gives the change to each table's checksum. `own_tables` are all of the sink's.
-pub async fn apply(client: &Client, own_tables: &[String], tables: Vec<Staged<'_>>) -> Result<Vec<Checksum>> {
-    let mut parts = Vec::new();
+/// Gives the change to the checksum of each staged table.
+pub async fn apply(client: &Client, own: &[Own], tables: Vec<Staged<'_>>) -> Result<Vec<Checksum>> {
+    let (mut parts, mut care) = (Vec::new(), Care::default());
     for staged in tables {
         parts.push(Part::new(client, staged).await?);
     }
     client.batch_execute("SAVEPOINT staged").await?;
     loop {
-        let error = match attempt(client, own_tables, &parts).await {
-            Ok(changes) => return Ok(changes),
-            Err(error) => error,
+        let error = match attempt(client, own, &parts, &care).await {
+            Ok(Some(changes)) => return Ok(changes),
+            outcome => outcome.err(),
         };
-        if error.downcast_ref().and_then(tokio_postgres::Error::code) == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) {
-            bail!("a value is too long for PostgreSQL. {MEND_ROW} ({error:#})");
+        client.batch_execute("ROLLBACK TO staged").await?;
+        let Some(error) = error else {
+            care.whole_tables = Some(try_join_all(own.iter().map(|table| table.checksum(client))).await?);
+            continue;
+        };
+        match error.downcast_ref().and_then(tokio_postgres::Error::code) {
+            Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) => {
+                bail!("a value is too long for PostgreSQL. {MEND_ROW} ({error:#})")
+            }
+            Some(&SqlState::TRIGGERED_DATA_CHANGE_VIOLATION | &SqlState::CARDINALITY_VIOLATION) if !care.is_apart => {
+                care.is_apart = true;
+                continue;
+            }
+            _ => {}
         }
         let Some(index) = violated_index(&error) else { return Err(error) };
-        client.batch_execute("ROLLBACK TO staged").await?;
         let mut moves_more = false;
         for part in &mut parts {
             moves_more |= part.note_collision(client, &index).await?;
@@ -83,29 +126,45 @@ pub async fn apply(client: &Client, own_tables: &[String], tables: Vec<Staged<'_
     }
 }
 
-async fn attempt(client: &Client, own_tables: &[String], parts: &[Part<'_>]) -> Result<Vec<Checksum>> {
+/// `None` if it can't tell whether the result is right without [`Care::whole_tables`].
+async fn attempt(client: &Client, own: &[Own], parts: &[Part<'_>], care: &Care) -> Result<Option<Vec<Checksum>>> {
     let deleting = match parts.iter().all(|part| part.colliding.is_empty()) {
         true => Deleting::GoneRows,
         false => Deleting::MovedRows,
     };
-    let mut statement = Statement::default();
-    parts.iter().for_each(|part| part.add_to(&mut statement));
-    let before = Counts::read(client, own_tables, deleting).await?;
-    let mut sums = read_sums(client, &statement.text()).await?.into_iter();
-    let (mut changes, mut asked) = (Vec::new(), Asked::default());
-    for Part { staged, deleted, updated, colliding } in parts {
-        let mut next = || anyhow::Ok(staged.hasher.checksum_of(sums.next().context("a table has no result")?));
-        let moved = if colliding.is_empty() { Checksum::default() } else { next()? };
-        let mut change = next()?;
-        for (rows, sign) in [(&moved, 1), (deleted, -1), (updated, -1)] {
-            change.add(rows, sign);
-        }
-        asked.deleted += deleted.rows + moved.rows;
-        asked.updated += updated.rows - moved.rows;
-        changes.push(change);
+    let (names, mut sums) = (Vec::from_iter(own.iter().map(|table| table.name.clone())), VecDeque::new());
+    let before = Counts::read(client, &names, deleting).await?;
+    for together in parts.chunks(if care.is_apart { 1 } else { parts.len() }) {
+        let mut statement = Statement::default();
+        together.iter().for_each(|part| part.add_to(&mut statement, care));
+        sums.extend(read_sums(client, &statement.text()).await?);
     }
-    Counts::read(client, own_tables, deleting).await?.check(&before, &asked, deleting)?;
-    Ok(changes)
+    let (mut changes, mut asked) = (Vec::new(), Asked::default());
+    for part in parts {
+        changes.push(part.change(client, &mut sums, &mut asked).await?);
+    }
+    if !Counts::read(client, &names, deleting).await?.check(&before, &asked, deleting)? {
+        return Ok(Some(changes));
+    }
+    let Some(whole_tables) = care.whole_tables.clone() else { return Ok(None) };
+    for (table, mut expected) in own.iter().zip(whole_tables) {
+        if let Some(at) = parts.iter().position(|part| part.staged.table == table.name) {
+            expected.add(&changes[at], 1);
+        }
+        ensure!(
+            table.checksum(client).await?.agrees(&expected, &table.columns),
+            "a foreign key or a trigger would delete or change a row of {} that its view still has. \
+             Mend the row that refers to a missing one, or drop the key's action",
+            table.name
+        );
+    }
+    Ok(Some(changes))
+}
+
+impl Own {
+    async fn checksum(&self, client: &Client) -> Result<Checksum> {
+        self.hasher.checksum(client, &format!("TABLE {}", self.name)).await
+    }
 }
 
 /// Qualified and quoted.
@@ -157,9 +216,35 @@ impl Staged<'_> {
 
     /// As that, for the keys that no index matches.
     fn replacements(&self) -> impl Iterator<Item = String> {
-        let has_former = format!("staged.has_former AND {}", self.has_values('f', 0..self.columns.len()));
-        let patterns = self.null_patterns.iter().flatten().filter(|nulls| is_unindexed(nulls));
-        patterns.map(move |nulls| format!("{has_former}{}", self.same_key(nulls)))
+        let is_found = match self.found_by {
+            FoundBy::Values => format!("staged.former IS NOT NULL AND {}", self.has_former_values()),
+            FoundBy::KeyIfSent => "staged.former IS NOT NULL".to_owned(),
+            FoundBy::Key => "NOT staged.is_deleted".to_owned(),
+        };
+        self.unindexed_keys().filter(|_| !self.is_snapshot).map(move |same_key| format!("{is_found}{same_key}"))
+    }
+
+    /// [`Self::same_key`], for each kind of key that no index matches.
+    fn unindexed_keys(&self) -> impl Iterator<Item = String> {
+        self.null_patterns.iter().filter(|nulls| is_unindexed(nulls)).map(|nulls| self.same_key(nulls))
+    }
+
+    /// Whether that way would find a row for a staged one that has none by its values. A trigger may have altered those.
+    pub async fn would_find_more(&self, client: &Client, found_by: FoundBy) -> Result<bool> {
+        let Staged { table, staging, columns, .. } = self;
+        let (deleted, former) = (self.has_values(0..columns.len()), self.has_former_values());
+        for same_key in Vec::from_iter(self.unindexed_keys()) {
+            let is_lost = format!(
+                "SELECT FROM {staging} AS staged WHERE ({} OR is_deleted OR former IS NOT NULL) AND \
+                 (SELECT NOT bool_or(CASE WHEN staged.is_deleted THEN {deleted} ELSE staged.former IS NOT NULL AND {former} END) \
+                 FROM {table} AS stored WHERE true{same_key}) LIMIT 1",
+                found_by == FoundBy::Key
+            );
+            if client.execute(&is_lost, &[]).await? > 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Those that are updates. In a table with rules they are a deletion and an insertion.
@@ -174,10 +259,10 @@ impl Staged<'_> {
     /// The ways in which the row `staged` can delete the row `stored`.
     fn removals(&self) -> impl Iterator<Item = String> {
         let of = |nulls: &Vec<bool>| {
-            let compared = if is_unindexed(nulls) { self.columns.len() } else { 0 };
-            format!("staged.is_deleted AND {}{}", self.has_values('c', 0..compared), self.same_key(nulls))
+            let compared = if is_unindexed(nulls) && self.found_by == FoundBy::Values { self.columns.len() } else { 0 };
+            format!("staged.is_deleted AND {}{}", self.has_values(0..compared), self.same_key(nulls))
         };
-        self.null_patterns.iter().flatten().map(of).chain(self.replacements().filter(|_| self.description.has_rules))
+        self.null_patterns.iter().map(of).chain(self.replacements().filter(|_| self.description.has_rules))
     }
 
     fn is_staged(&self, condition: &str) -> String {
@@ -186,17 +271,21 @@ impl Staged<'_> {
 
     /// What follows `USING` in each `DELETE` from the table `stored`.
     fn deletions(&self) -> Vec<String> {
-        match self.null_patterns {
-            Some(_) => self.removals().map(|removes| format!("{} AS staged WHERE {removes}", self.staging)).collect(),
-            None => vec![format!("(SELECT) AS once WHERE NOT {}", self.is_staged(&self.is_indexed_update()))],
+        match self.is_snapshot {
+            false => self.removals().map(|removes| format!("{} AS staged WHERE {removes}", self.staging)).collect(),
+            true => vec![format!("(SELECT) AS once WHERE NOT {}", self.is_staged(&self.is_indexed_update()))],
         }
     }
 
-    /// Compares these columns of the row `stored` with those of `staged` that begin with the letter. It goes by their texts,
-    /// since some types have no equality.
-    fn has_values(&self, letter: char, columns: impl Iterator<Item = usize> + Clone) -> String {
+    /// Compares these columns of the rows `stored` and `staged`. It goes by their texts, since some types have no equality.
+    fn has_values(&self, columns: impl Iterator<Item = usize> + Clone) -> String {
         let stored = list(columns.clone(), |at| format!("stored.{}", self.columns[at]));
-        format!("ROW({stored})::text = ROW({})::text", list(columns, |at| format!("staged.{letter}{at}")))
+        format!("ROW({stored})::text = ROW({})::text", list(columns, |at| format!("staged.c{at}")))
+    }
+
+    fn has_former_values(&self) -> String {
+        let former = list(self.types.iter().zip(1..), |(ty, number)| format!("staged.former[{number}]::{ty}"));
+        format!("ROW({})::text = ROW({former})::text", list(&self.columns, |name| format!("stored.{name}")))
     }
 
     /// A sink has written at most one of the rows that a staged one matches. A unique index does not rule out others, since
@@ -238,6 +327,37 @@ impl<'a> Part<'a> {
         Ok(Part { staged, deleted, updated, colliding: BTreeSet::new() })
     }
 
+    /// Takes the sums that [`Self::add_to`] has asked for, and gives the change to the table's checksum.
+    async fn change(
+        &self,
+        client: &Client,
+        sums: &mut VecDeque<Vec<Option<i64>>>,
+        asked: &mut Asked,
+    ) -> Result<Checksum> {
+        let Staged { table, staging, columns, hasher, .. } = &self.staged;
+        let mut next = || anyhow::Ok(hasher.checksum_of(sums.pop_front().context("a table has no result")?));
+        let moved = if self.colliding.is_empty() { Checksum::default() } else { next()? };
+        let mut change = next()?;
+        change.add(&moved, 1);
+        let written = client.query_one(&format!("SELECT count(*) FROM {staging} WHERE NOT is_deleted"), &[]).await?;
+        let skipped = (written.try_get::<_, i64>(0)? - change.rows).max(0);
+        if skipped > 0 {
+            // A trigger has left rows as they were, and those are not returned.
+            let is_same = format!("NOT staged.is_deleted AND {}", self.staged.has_values(0..columns.len()));
+            let unindexed = self.staged.unindexed_keys().map(|same_key| format!("{is_same}{same_key}"));
+            change = Checksum::default();
+            for matches in Vec::from_iter(unindexed.chain([self.staged.is_indexed_update()])) {
+                let rows = format!("SELECT stored.* FROM {table} AS stored, {staging} AS staged WHERE {matches}");
+                change.add(&hasher.checksum(client, &rows).await?, 1);
+            }
+        }
+        change.add(&self.deleted, -1);
+        change.add(&self.updated, -1);
+        asked.deleted += self.deleted.rows + moved.rows;
+        asked.updated += self.updated.rows - moved.rows - skipped;
+        Ok(change)
+    }
+
     /// Tells whether the index is this table's, and has it move more rows.
     async fn note_collision(&mut self, client: &Client, index: &str) -> Result<bool> {
         const COLUMNS: &str = "SELECT attname::text FROM pg_index CROSS JOIN unnest(indkey) AS number \
@@ -257,19 +377,19 @@ impl<'a> Part<'a> {
     }
 
     /// Adds the sums of the moved rows, if any may be, and then those of the other new rows.
-    fn add_to(&self, statement: &mut Statement) {
+    fn add_to(&self, statement: &mut Statement, care: &Care) {
         let Staged { table, staging, columns, key, lost_columns, description, hasher, .. } = &self.staged;
         let (names, values) = (columns.join(", "), list(0..columns.len(), |at| format!("staged.c{at}")));
         let mut conditions = String::new();
         for rest in self.staged.deletions() {
             let delete = format!("DELETE FROM {table} AS stored USING {rest}");
-            match description.has_rules {
+            match description.has_rules || care.is_apart {
                 true => statement.alone += &format!("{delete};"),
                 false => conditions += &has_ended(&statement.step(format!("{delete} RETURNING 1"))),
             }
         }
         let not_if = |condition: &str| format!(" AND NOT EXISTS (SELECT FROM {table} AS stored WHERE {condition})");
-        let stays = self.staged.has_values('c', self.colliding.iter().copied());
+        let stays = self.staged.has_values(self.colliding.iter().copied());
         if !self.colliding.is_empty() {
             conditions = self.add_moves(statement, &stays, conditions);
         }
@@ -296,7 +416,7 @@ impl<'a> Part<'a> {
             format!("{insert} ON CONFLICT ({key}) DO UPDATE SET {assignments}{resets} RETURNING stored.*")
         } else if description.has_rules {
             statement.alone += &format!("{insert};");
-            let is_inserted = format!("NOT is_deleted AND {}", self.staged.has_values('c', 0..columns.len()));
+            let is_inserted = format!("NOT is_deleted AND {}", self.staged.has_values(0..columns.len()));
             format!("SELECT * FROM {table} AS stored WHERE {}", self.staged.is_staged(&is_inserted))
         } else {
             format!("{insert} RETURNING stored.*")

@@ -4,7 +4,8 @@
 //! may read them. A commit compares those counts before and after its statements, and is rolled back unless:
 //!
 //! - no table of the user's that a cascade can reach has lost a row, and
-//! - the sink's own tables have had no more rows deleted or updated than the sink has asked for.
+//! - the sink's own tables have had no more rows deleted or updated than the sink has asked for. If they have, a
+//!   trigger may have done it, so the tables are read whole, and must have changed only as asked in the views' columns.
 
 use std::collections::BTreeMap;
 
@@ -38,7 +39,7 @@ struct Count {
 pub enum Deleting {
     /// They have left their views, so a trigger or `SET NULL` may do what the user has made it for.
     GoneRows,
-    /// Some are put back at once. Then no table at all may lose a row, and no reference may change.
+    /// Some are put back at once. Then no table at all may lose a row or have one changed.
     MovedRows,
 }
 
@@ -53,7 +54,7 @@ impl Counts {
                     UNION ALL SELECT inhrelid, deletes, updates FROM pg_inherits WHERE inhparent = reached.oid \
                 ) AS next (oid, deletes, updates) WHERE next.deletes OR next.updates), \
             watched AS (SELECT *, oid IN (TABLE tree) AS is_own FROM (TABLE reached UNION \
-                SELECT relid, true, false FROM pg_stat_xact_user_tables WHERE $2 AND relid NOT IN (TABLE tree)) AS tables), \
+                SELECT relid, true, true FROM pg_stat_xact_user_tables WHERE $2 AND relid NOT IN (TABLE tree)) AS tables), \
             own AS (SELECT bool_or(deletes) AS deletes, bool_or(updates) AS updates FROM watched WHERE is_own) \
             SELECT oid::regclass::text, is_own, \
                 CASE WHEN bool_or(watched.deletes OR is_own AND own.deletes) THEN pg_stat_get_xact_tuples_deleted(oid) END, \
@@ -70,8 +71,9 @@ impl Counts {
         Ok(counts)
     }
 
-    /// Fails if the statements since the earlier counts have touched more than they were asked to.
-    pub fn check(&self, earlier: &Counts, asked: &Asked, deleting: Deleting) -> Result<()> {
+    /// Fails if the statements since the earlier counts have harmed the user's tables. Tells whether they have touched more
+    /// rows of the sink's own than they were asked to.
+    pub fn check(&self, earlier: &Counts, asked: &Asked, deleting: Deleting) -> Result<bool> {
         let grown = |is_own: bool, number: fn(&Count) -> Option<i64>| {
             let (mut names, mut rows) = (Vec::new(), 0);
             for (name, count) in self.by_table.iter().filter(|(_, count)| count.is_own == is_own) {
@@ -99,14 +101,6 @@ impl Counts {
                  Delete those yourself, or change the foreign key"
             );
         }
-        let own = [(grown(true, |it| it.deleted)?, asked.deleted), (grown(true, |it| it.updated)?, asked.updated)];
-        for ((tables, rows), asked) in own {
-            ensure!(
-                rows <= asked,
-                "a foreign key would delete or change a row of {tables} that its view still has. \
-                 Mend the row that refers to a missing one, or drop the foreign key"
-            );
-        }
-        Ok(())
+        Ok(grown(true, |it| it.deleted)?.1 > asked.deleted || grown(true, |it| it.updated)?.1 > asked.updated)
     }
 }

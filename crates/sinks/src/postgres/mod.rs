@@ -190,7 +190,7 @@ impl<'a> Postgres<'a> {
     }
 
     async fn apply_staged(&mut self) -> Result<()> {
-        let names = Vec::from_iter(self.tables.iter().map(|table| table.name.clone()));
+        let own = Vec::from_iter(self.tables.iter().map(Table::as_own));
         let (mut changed, mut staged) = (Vec::new(), Vec::new());
         for (at, table) in self.tables.iter_mut().enumerate() {
             if let Some(rows) = table.end_writing(&self.client).await? {
@@ -199,7 +199,7 @@ impl<'a> Postgres<'a> {
             }
         }
         if !staged.is_empty() {
-            for (at, change) in changed.into_iter().zip(apply::apply(&self.client, &names, staged).await?) {
+            for (at, change) in changed.into_iter().zip(apply::apply(&self.client, &own, staged).await?) {
                 self.tables[at].contents.as_mut().expect("the transaction has begun").checksum.add(&change, 1);
             }
         }

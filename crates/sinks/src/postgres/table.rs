@@ -6,7 +6,7 @@ use std::mem::take;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
-use freshet_plan::{Column, Sink, Type, visible};
+use freshet_plan::{Column, Sink, SinkStart, Type, visible};
 use freshet_rows::value_at;
 use freshet_scalar::type_name;
 use freshet_sql::Condition;
@@ -15,10 +15,10 @@ use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::apply::{MEND_ROW, Staged, apply, is_unindexed, list};
+use super::apply::{FoundBy, MEND_ROW, Own, Staged, apply, is_unindexed, list};
 use super::checksum::Hasher;
 use super::contents::{Contents, Description, is_written_by_sinks};
-use super::types::{fits, write_field};
+use super::types::{fits, write_field, write_texts};
 use crate::destination::{mismatch, refusal};
 use crate::events::Chunk;
 
@@ -27,7 +27,7 @@ const COPY_BYTES: usize = 1 << 20;
 
 pub struct Table<'a> {
     /// Qualified and quoted.
-    pub name: String,
+    name: String,
     /// As [`Staged::staging`].
     staging: String,
     columns: &'a [Column],
@@ -49,6 +49,8 @@ pub struct Table<'a> {
     /// Those that also have their former values.
     uncopied_pairs: Vec<u8>,
     has_staged: bool,
+    /// Whether the sink's run begins with one.
+    has_had_snapshot: bool,
     /// Whether the open transaction replaces rows with a snapshot.
     replaces_rows: bool,
     /// As [`Staged::lost_columns`] and [`Staged::null_patterns`].
@@ -88,6 +90,7 @@ impl<'a> Table<'a> {
             uncopied: Vec::new(),
             uncopied_pairs: Vec::new(),
             has_staged: false,
+            has_had_snapshot: sink.run.is_ok_and(|run| run.start != SinkStart::Now),
             replaces_rows: false,
             lost_columns: Vec::new(),
             null_patterns: BTreeSet::new(),
@@ -108,11 +111,10 @@ impl<'a> Table<'a> {
                     .batch_execute(&format!("ALTER TABLE {name} SET (fillfactor = 70), REPLICA IDENTITY FULL"))
                     .await?;
             }
-            let [columns, former] =
-                ["c", "f"].map(|it| list(all.clone(), |at| format!("{} AS {it}{at}", table.column(at))));
+            let columns = list(all, |at| format!("{} AS c{at}", table.column(at)));
             let create = format!(
                 "CREATE TEMPORARY TABLE {staging} ON COMMIT DELETE ROWS AS \
-                 SELECT {columns}, true AS is_deleted, {former}, true AS has_former FROM {name} WITH NO DATA"
+                 SELECT {columns}, true AS is_deleted, NULL::text[] AS former FROM {name} WITH NO DATA"
             );
             client.batch_execute(&create).await?;
         }
@@ -178,9 +180,9 @@ impl<'a> Table<'a> {
     pub async fn try_statements(&mut self, client: &Client) -> Result<()> {
         self.copy(client).await?;
         self.null_patterns.extend(self.key.map(|key| vec![false; key.len()]));
-        let name = self.name.clone();
+        let own = self.as_own();
         let Some(staged) = self.end_writing(client).await? else { return Ok(()) };
-        let applied = apply(client, &[name], vec![staged]).await.map(drop);
+        let applied = apply(client, &[own], vec![staged]).await.map(drop);
         applied.map_err(|error| match error.downcast_ref().and_then(tokio_postgres::Error::code) {
             Some(&SqlState::INVALID_COLUMN_REFERENCE) => {
                 let message = format!("{} has no unique index on the columns of the view's key", self.name);
@@ -196,6 +198,11 @@ impl<'a> Table<'a> {
 
     fn hasher(&self) -> Hasher {
         Hasher::new(&self.description.identity.types, &self.key_names())
+    }
+
+    pub fn as_own(&self) -> Own {
+        let columns = self.columns.iter().map(|column| column.name.clone()).collect();
+        Own { name: self.name.clone(), hasher: self.hasher(), columns }
     }
 
     async fn is_written_by_sinks(&self, client: &Client) -> Result<bool> {
@@ -327,11 +334,15 @@ impl<'a> Table<'a> {
             Staging::Deleted => write(row, b"\tt\n", &mut self.uncopied),
             Staging::Written { former: Some(former) } if is_unindexed(&nulls) => {
                 write(row, b"\tf\t", &mut self.uncopied_pairs);
-                write(former, b"\tt\n", &mut self.uncopied_pairs);
+                let values = chunk.columns.iter().map(|column| value_at(column, former));
+                write_texts(values.zip(self.printed_types.iter().copied()), &mut self.uncopied_pairs);
+                self.uncopied_pairs.push(b'\n');
             }
-            Staging::Written { .. } => return write(row, b"\tf\n", &mut self.uncopied),
+            Staging::Written { .. } => write(row, b"\tf\n", &mut self.uncopied),
         }
-        self.null_patterns.insert(nulls);
+        if is_unindexed(&nulls) || matches!(staging, Staging::Deleted) {
+            self.null_patterns.insert(nulls);
+        }
     }
 
     async fn copy(&mut self, client: &Client) -> Result<()> {
@@ -362,15 +373,26 @@ impl<'a> Table<'a> {
         }
         let (replaces_rows, has_staged) = (take(&mut self.replaces_rows), take(&mut self.has_staged));
         let (null_patterns, lost_columns) = (take(&mut self.null_patterns), take(&mut self.lost_columns));
-        Ok(self.key.filter(|_| has_staged || replaces_rows).map(|key| Staged {
+        let Some(key) = self.key.filter(|_| has_staged || replaces_rows) else { return Ok(None) };
+        let mut staged = Staged {
             table: &self.name,
             staging: &self.staging,
             columns: (0..self.columns.len()).map(|at| self.column(at)).collect(),
             key,
-            null_patterns: (!replaces_rows).then_some(null_patterns),
+            types: self.columns.iter().map(|column| &*self.checked_types[&column.name]).collect(),
+            found_by: FoundBy::Values,
+            null_patterns,
+            is_snapshot: replaces_rows,
             lost_columns,
             description: &self.description,
             hasher: self.hasher(),
-        }))
+        };
+        let found_by = if self.has_had_snapshot { FoundBy::KeyIfSent } else { FoundBy::Key };
+        if staged.would_find_more(client, found_by).await?
+            && (self.has_had_snapshot || self.is_written_by_sinks(client).await?)
+        {
+            staged.found_by = found_by;
+        }
+        Ok(Some(staged))
     }
 }

@@ -28,6 +28,15 @@ pub fn write_field(value: &Value, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
+/// As [`write_field`], for a `text[]` with the texts of these values.
+pub fn write_texts(values: impl Iterator<Item = (Value, Type)>, out: &mut Vec<u8>) {
+    let item = |(value, ty)| match value {
+        Value::Null => "NULL".to_owned(),
+        _ => format!("\"{}\"", print(&value, ty).replace('\\', r"\\").replace('"', "\\\"")),
+    };
+    write_field(&Value::Text(format!("{{{}}}", Vec::from_iter(values.map(item)).join(","))), Type::Text, out);
+}
+
 /// Whether a column of the type that PostgreSQL calls `found` holds every value of `ty` unaltered.
 pub fn fits(ty: Type, found: &str) -> bool {
     let has_digits = |whole: u8, fraction: u8| {

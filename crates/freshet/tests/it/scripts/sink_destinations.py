@@ -257,6 +257,42 @@ def lookalike_rows():
         equal(server.sql("TABLE w; TABLE archive").split(), ["|8|mine", "|8|mine", "5|4|mine"])
 
 
+def triggers_on_own_tables():
+    """A line's trigger stamps its order, and another trigger skips the updates that change nothing."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM lines, v WITH ({postgres_options(server)})"
+        cluster.run("CREATE TABLE u (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW lines AS TABLE u")
+        send(cluster, "INSERT INTO t VALUES (1, 1), (2, 2)", create)
+        server.sql("""ALTER TABLE v ADD touched BOOL; ALTER TABLE lines ADD FOREIGN KEY (n) REFERENCES v (id) ON DELETE SET NULL;
+            CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS
+                'BEGIN UPDATE public.v SET touched = new IS NULL WHERE id IN (new.n, old.n); RETURN coalesce(new, old); END';
+            CREATE TRIGGER touch BEFORE INSERT OR DELETE ON lines FOR EACH ROW EXECUTE FUNCTION touch();
+            CREATE TRIGGER skip BEFORE UPDATE ON v FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()""")
+        for _ in range(2):
+            send(cluster, "DROP SINK s", create)
+        send(cluster, "INSERT INTO u TABLE t")
+        send(cluster, "DELETE FROM u WHERE id = 1; DELETE FROM t WHERE id = 1")
+        cluster.run("DELETE FROM t")
+        comes_to(cluster, "s", "waiting", "that its view still has")
+        equal(server.sql("TABLE v; TABLE lines").split(), ["2|2|f", "2|2"])
+
+
+def altered_unindexed_rows():
+    """The table's rows come to differ from what the view had: by a trigger, and by a write between two sinks."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM nulled, total WITH ({postgres_options(server)}, snapshot = {{}})"
+        cluster.run(r"""CREATE MATERIALIZED VIEW nulled AS SELECT n, count(*), 'a"\' AS note FROM t GROUP BY n;
+            CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t; INSERT INTO t VALUES (1)""")
+        send(cluster, create.format("true"))
+        server.sql("""CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.note = now(); RETURN new; END';
+            CREATE TRIGGER stamp BEFORE UPDATE ON nulled FOR EACH ROW EXECUTE FUNCTION stamp(); INSERT INTO nulled VALUES (NULL, 0)""")
+        send(cluster, "INSERT INTO t VALUES (2)")
+        server.sql("DELETE FROM nulled WHERE count = 0")
+        send(cluster, "INSERT INTO t VALUES (3)")
+        send(cluster, "DROP SINK s", "INSERT INTO t VALUES (4)", create.format("false"), "INSERT INTO t VALUES (5)")
+        equal(server.sql("SELECT count FROM nulled; TABLE total").split(), ["5", "5"])
+
+
 def narrowed_column():
     with Postgres() as server, cluster_with(workers=1) as cluster:
         cluster.run("CREATE MATERIALIZED VIEW w AS SELECT id, (n / 4.0)::numeric(9, 2) AS n FROM t")

@@ -41,6 +41,12 @@ VIEWS = {
     "ranked": ("SELECT id FROM {t} ORDER BY 12 / n DESC, id LIMIT 3", ALL),
     "counted": ("SELECT rows, count(*) FROM (SELECT count(*) AS rows FROM {t} WHERE 12 / n > 1 GROUP BY g) AS s GROUP BY 1", ALL),
 }
+# The planner raises their errors apart from their rows. They would share a kernel with the others.
+DEFERRING = {
+    "looked_up": ("SELECT t.id, m FROM {t} JOIN d ON d.id = 3 / n", ALL),
+    "compared": ("SELECT id FROM {t} WHERE id * 9 > (SELECT sum(12 / n) FROM {t})", ALL),
+    "correlated": ("SELECT id FROM d WHERE EXISTS (SELECT FROM {t} WHERE g = d.id AND (m + 9) / n > 1)", ALL),
+}
 
 
 def accept_all(cluster):
@@ -68,15 +74,15 @@ def write_at_random(cluster, dice):
     return history
 
 
-def certain_events():
+def certain_events(views=VIEWS):
     """PostgreSQL gives the answers that each epoch would have had with other values in place of those that fail. No event
     may depend on which, and every row that no failed one bears on must have arrived."""
     with Postgres() as server, cluster_with() as cluster:
         cluster.run(TABLES)
-        cluster.run(";".join(f"CREATE MATERIALIZED VIEW {name} AS {query.format(t='t')}" for name, (query, _) in VIEWS.items()))
-        for name in VIEWS:
+        cluster.run(";".join(f"CREATE MATERIALIZED VIEW {name} AS {query.format(t='t')}" for name, (query, _) in views.items()))
+        for name in views:
             (cluster.folder / name).mkdir()
-        send(cluster, ";".join(f"CREATE SINK {it} FROM {it} WITH (parquet_path = '{cluster.folder / it}', commit_interval = '1 second')" for it in VIEWS))
+        send(cluster, ";".join(f"CREATE SINK {it} FROM {it} WITH (parquet_path = '{cluster.folder / it}', commit_interval = '1 second')" for it in views))
         history = write_at_random(cluster, random.Random(1))
         accept_all(cluster)
         values = ", ".join("({}, {}, {}, {}, {}::int)".format(epoch, *row) for epoch, rows in history for row in rows.values())
@@ -88,7 +94,7 @@ def certain_events():
             found = json.loads(server.sql(f"SELECT json_agg({rows} ORDER BY at) FROM (SELECT DISTINCT epoch AS at FROM history) AS epochs"))
             return [Counter(tuple(row.values()) for row in rows) for rows in found]
 
-        for name, (query, doubts) in VIEWS.items():
+        for name, (query, doubts) in views.items():
             events = [(it["_epoch"], tuple(value for column, value in it.items() if column[0] != "_"), it["_diff"]) for it in parquet_rows(cluster.folder / name)]
             for (epoch, _), low, high, doubted in zip(history, answers(query, 1), answers(query, 99), answers(doubts, 0), strict=True):
                 held = Counter()
@@ -96,6 +102,10 @@ def certain_events():
                     held[row] += count * (at <= epoch)
                 due = {row for row in [*held, *low, *high] if row[:1] not in doubted} | {row for at, row, _ in events if at == epoch}
                 equal([(name, epoch, row, held[row], low[row], high[row]) for row in due if not held[row] == low[row] == high[row]], [])
+
+
+def deferred_errors():
+    certain_events(DEFERRING)
 
 
 class FailingReceiver(Receiver):
@@ -149,16 +159,31 @@ def sound_rows_of_a_failed_group():
 
 
 def own_events_of_failed_rows():
-    """The bad row comes with a sound one. No sink waits, and none sends its trace."""
-    queries = {name: VIEWS[name][0].format(t="t") for name in ("projected", "grouped", "joined", "paired")}
-    queries["total"] = "SELECT count(*), sum(12 / n) FROM t"
+    """The bad row comes with a sound one, or alone into an aggregate. No sink waits, and none sends its trace."""
+    queries = {name: VIEWS[name][0].format(t="t") for name in ("projected", "divided", "joined", "paired")}
+    queries["total"] = "SELECT count(*), sum(12 / n) FROM u"
+    with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
+        cluster.run(f"{TABLES}; CREATE TABLE u (n INT PRIMARY KEY)")
+        send(cluster, ";".join(f"CREATE MATERIALIZED VIEW {it} AS {query}; CREATE SINK {it} FROM {it} WITH ({receiver.options(it)})" for it, query in queries.items()))
+        receiver.requests.clear()
+        send(cluster, "INSERT INTO t VALUES (0, 0, 0), (1, 1, 1); INSERT INTO u VALUES (0)", "DELETE FROM t WHERE n = 0; DELETE FROM u", "INSERT INTO u VALUES (1)")
+        for name in queries:
+            equal([list(after) for _, after in taken(receiver, name)], cluster.run(f"TABLE {name}"))
+
+
+def sound_row_beside_failed_one():
+    """Both come and go together, and bear on the same row of the view."""
+    queries = {
+        "grouped": "SELECT g, count(*) FROM t WHERE 12 / n > 1 GROUP BY g",
+        "first": "SELECT id FROM t WHERE 12 / n > 1 ORDER BY id LIMIT 1",
+    }
     with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
         cluster.run(TABLES)
         send(cluster, ";".join(f"CREATE MATERIALIZED VIEW {it} AS {query}; CREATE SINK {it} FROM {it} WITH ({receiver.options(it)})" for it, query in queries.items()))
-        receiver.requests.clear()
-        send(cluster, "INSERT INTO t VALUES (0, 0, 0), (1, 1, 1)", "DELETE FROM t WHERE n = 0")
+        cluster.run("INSERT INTO t VALUES (0, 1, 0), (1, 1, 1)")
+        cluster.run("DELETE FROM t")
         for name in queries:
-            equal([list(after) for _, after in taken(receiver, name)], cluster.run(f"TABLE {name}"))
+            comes_to(cluster, name, "waiting", "events may be missing")
 
 
 def mended_by_replacement():
