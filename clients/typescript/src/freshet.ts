@@ -113,14 +113,14 @@ const EMPTY_LIST = "\0";
 
 /**
  * SQL has no empty list, and NULL in its place would make `NOT IN` hide every row. An empty `ARRAY[]` has no type, so it becomes
- * a literal where a comparison or an assignment gives it one. Anywhere else that literal would be a text.
+ * a literal where only an array can stand. Anywhere else that literal would be a text.
  */
 function withoutEmptyLists(text: string): string {
   return text
     .replace(/\0\s*,|,\s*\0/g, "")
     .replace(/\b(NOT\s+)?IN\s*\(\s*\0\s*\)/gi, (_, not) => (not ? " <> ALL('{}')" : " = ANY('{}')"))
-    .replace(/(\b(?:ANY|ALL|SOME)\s*\(|&&|@>|<@|<>|=)\s*ARRAY\s*\[\s*\0\s*\]/gi, "$1 '{}'")
-    .replace(/\bARRAY\s*\[\s*\0\s*\](?=\s*(?:&&|@>|<@|<>|=))/gi, "'{}'")
+    .replace(/(\b(?:ANY|ALL|SOME)\s*\(|&&|@>|<@)\s*ARRAY\s*\[\s*\0\s*\]/gi, "$1 '{}'")
+    .replace(/\bARRAY\s*\[\s*\0\s*\](?=\s*(?:&&|@>|<@))/gi, "'{}'")
     .replaceAll(EMPTY_LIST, "");
 }
 

@@ -71,9 +71,13 @@ impl File {
 
     /// The name with all the folders that the file is in, and no others.
     fn whole_path(&self) -> String {
-        let Some(absolute) = std::path::absolute(&self.name).ok().filter(|_| self.object.is_none()) else {
+        let Some(real) = std::env::current_dir().ok().filter(|_| self.object.is_none()) else {
             return self.name.clone();
         };
+        // Only the shell knows by which links it came here.
+        let of_shell =
+            std::env::var_os("PWD").map(PathBuf::from).filter(|it| it.canonicalize().is_ok_and(|it| it == real));
+        let absolute = of_shell.unwrap_or(real).join(&self.name);
         let mut path = PathBuf::new();
         for part in absolute.components() {
             match part {

@@ -5,8 +5,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_plan::Relation;
+use freshet_plan::{Relation, Replica};
 use freshet_protocol::ViewId;
+use freshet_protocol::status::ClusterState;
 
 use crate::{Gateway, Grant, Kind, Result};
 
@@ -31,9 +32,21 @@ impl Gateway {
             return Ok(false);
         }
         let stops = self.stopped(catalog).into_stops();
+        let Some(status) = self.uplink.cluster().status().cloned() else { return Ok(false) };
+        // A backfill without workers would keep all later ones waiting.
+        let has_workers = |id: ViewId| {
+            let is_staffed = |it: &Replica| {
+                status.teams.iter().any(|team| team.name == it.team && team.state == ClusterState::Healthy)
+            };
+            catalog.with_readers(&[id]).iter().all(|view| catalog.replicas(*view).iter().all(is_staffed))
+        };
         let is_due = |id: &ViewId| {
             let runs = !stops.views.contains_key(id) && !stops.stuck.contains(id);
-            catalog.is_outdated(*id) && catalog.is_named(Relation::View(*id)) && runs && !tried.contains(id)
+            catalog.is_outdated(*id)
+                && catalog.is_named(Relation::View(*id))
+                && runs
+                && !tried.contains(id)
+                && has_workers(*id)
         };
         let Some((&id, view)) = catalog.views.iter().find(|(id, _)| is_due(id)) else { return Ok(false) };
         let resume =

@@ -48,10 +48,7 @@ impl Feed {
             }
             earlier.add(self.learn_from(partition, records, earlier).await?);
         }
-        match self.topic.source.start {
-            KafkaStart::Earliest => evidence.add(earlier),
-            KafkaStart::Latest | KafkaStart::At(_) => evidence.add_earlier(earlier),
-        }
+        evidence.add_earlier(earlier, self.topic.source.start == KafkaStart::Earliest);
         Ok(())
     }
 

@@ -7,8 +7,8 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use arrow::array::ArrayRef;
 use freshet_formats::{Format, decode};
+use freshet_gateway::encode_keys;
 use freshet_kafka::Record;
 use freshet_plan::{Envelope, KafkaSource, KeyFormat, Table, Type, Value};
 use freshet_protocol::work::Operation;
@@ -30,6 +30,8 @@ const MISNAMED: &str =
     "rows have shown that a field in the topic's keys is not the table's column, although it has its name";
 /// The bit of [`KeyEvidence::ruled_out`] which says that a key has named the table's column, with another value than its row.
 const NAMES: u8 = 1 << 7;
+/// As [`NAMES`], but the row took its other key columns from that key. Rows may go on doing so, but no tombstone names a row.
+const SOME_NAMES: u8 = 1 << 6;
 const WIDER: &str = "it is a tombstone whose key has more fields than the table's, so it may be for another row; give the \
     table the topic's whole key";
 const UNTESTED: &str = "it is a tombstone whose key does not name its column, and the topic has had no row to show that its \
@@ -45,7 +47,7 @@ const DOUBTED_SHIFT: u32 = 17;
 /// What a topic's rows have shown of its keys. It only ever grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct KeyEvidence {
-    /// A bit for each [`KeyFormat`], and [`NAMES`].
+    /// A bit for each [`KeyFormat`], [`NAMES`] and [`SOME_NAMES`].
     ruled_out: u8,
     /// The same bits, from records before the table's position. It may have begun after them, so they refuse no record.
     doubted: u8,
@@ -80,15 +82,22 @@ impl KeyEvidence {
         self.has_rows |= other.has_rows;
     }
 
-    /// Adds what records have shown that the table may never have read.
-    pub fn add_earlier(&mut self, earlier: KeyEvidence) {
+    /// Adds what records before the table's position have shown. Even if it `has_read` them, it went on using keys by
+    /// their names.
+    pub fn add_earlier(&mut self, earlier: KeyEvidence, has_read: bool) {
+        self.ruled_out |= if has_read { earlier.ruled_out & !NAMES } else { 0 };
         self.doubted |= earlier.ruled_out;
         self.has_rows |= earlier.has_rows;
     }
 
     /// Whether the key of a record that has a row can still add anything.
     pub fn is_open(self, table: &Table, source: &KafkaSource) -> bool {
-        reads_keys(table, source) && !self.are_foreign(source) && self.ruled_out & NAMES == 0
+        reads_keys(table, source) && self.ruled_out & NAMES == 0
+    }
+
+    /// Whether a key that only seems to have a schema's id would rule that format out, so that no later one is tried.
+    pub fn tests_formats(self, table: &Table, source: &KafkaSource) -> bool {
+        only_key_column(table, source).is_some() && !self.are_foreign(source)
     }
 
     fn rule_out(&mut self, format: KeyFormat) {
@@ -150,6 +159,11 @@ impl<'a> Translator<'a> {
             return Ok(Key { json: one_line(b"{}")?, change: None });
         }
         let key = self.certain_key(bytes)?;
+        for (bits, why) in [(self.evidence.ruled_out, MISNAMED), (self.evidence.doubted, UNTOLD)] {
+            if bits & SOME_NAMES != 0 {
+                return Err(why.to_owned());
+            }
+        }
         // A table that keeps spellings compares those fields with its row's.
         let fields = self.key_with_fields(bytes).filter(|_| !key.is_bare() && self.source.spelling.is_none());
         if fields.is_some_and(|json| self.debezium.is_wider_key(&json)) {
@@ -193,10 +207,15 @@ impl<'a> Translator<'a> {
         let key = self.certain_key(bytes).map_err(|why| format!("its value lacks a required key, and {why}"))?;
         let Some(of_key) = object(&key.json) else { return Ok(()) };
         let by_column = self.keys.by_column(&of_key)?;
+        let is_respelled = |at| given.get(at).zip(by_column.get(at)).is_some_and(|(own, other)| own.1 != other.1);
+        let may_differ = wanted.iter().any(is_respelled);
         for (at, (name, _)) in by_column.iter().filter(|(at, _)| missing.contains(at)) {
             fields.insert(table.columns[*at].name.clone(), of_key[*name]);
         }
         line.json = one_line(&serde_json::to_vec(&fields).map_err(|why| why.to_string())?)?;
+        if may_differ && self.is_key_of(&key, line, &BTreeMap::new()) == Some(false) {
+            self.evidence.ruled_out |= SOME_NAMES;
+        }
 
         let mut evidence = KeyEvidence { has_rows: true, ..self.evidence };
         let fitting = self.fitting_formats(bytes);
@@ -251,7 +270,7 @@ impl<'a> Translator<'a> {
         )
     }
 
-    fn key_of_row(&mut self, row: &Line, own: &BTreeMap<usize, &str>) -> Option<Vec<ArrayRef>> {
+    fn key_of_row(&mut self, row: &Line, own: &BTreeMap<usize, &str>) -> Option<Vec<u8>> {
         let is_given = |at: &usize| own.contains_key(at) || self.source.included.contains_key(at);
         let operation =
             if self.table.key.iter().flatten().all(is_given) { Operation::Delete } else { Operation::Insert };
@@ -259,7 +278,7 @@ impl<'a> Translator<'a> {
     }
 
     /// As [`Self::decoded_key`], with the columns that the table includes from the record.
-    fn stored_key(&mut self, record: &Record, json: &[u8], operation: Operation) -> Option<Vec<ArrayRef>> {
+    fn stored_key(&mut self, record: &Record, json: &[u8], operation: Operation) -> Option<Vec<u8>> {
         let line = self.include(Line { record, json: json.to_vec(), spelling: None }, 0).ok()?;
         self.decoded_key(&line.json, operation)
     }
@@ -389,10 +408,10 @@ impl<'a> Translator<'a> {
         }
     }
 
-    /// The values that the table would store for a line's key.
-    fn decoded_key(&self, json: &[u8], operation: Operation) -> Option<Vec<ArrayRef>> {
+    /// A line's key, as bytes that are equal if the table takes the keys for one.
+    fn decoded_key(&self, json: &[u8], operation: Operation) -> Option<Vec<u8>> {
         let columns = decode(Format::Ndjson, json, self.table, operation).ok()?.pop()?;
-        Some(self.table.key.as_ref()?.iter().map(|at| columns[*at].clone()).collect())
+        encode_keys(self.table, &columns).iter().next().map(<[u8]>::to_vec)
     }
 }
 

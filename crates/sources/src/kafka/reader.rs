@@ -365,7 +365,12 @@ impl Reader {
         }
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
         let keeps_values = keys.iter().any(|write| write.kept() != 0);
-        let hashes = keeps_values.then(|| BTreeSet::from_iter(keys.iter().map(|write| hash_key(&write.key))));
+        let hashes = || BTreeSet::from_iter(keys.iter().map(|write| hash_key(&write.key)));
+        let written = keeps_values.then(|| Keys::Hashes(hashes().into_iter().collect()));
+        let lock = match written.clone().filter(|_| self.refusal.is_some()) {
+            Some(keys) => Some(stored::lock(&self.feed.context.gateway, &self.feed.topic, keys).await),
+            None => None,
+        };
         let mut read_at = None;
         if !self.has_unusual_keys {
             let updated: HashSet<_> = keys.iter().filter(|it| it.kept() != 0).map(|it| it.key.clone()).collect();
@@ -394,10 +399,9 @@ impl Reader {
             self.feed.note_truncated_rows(&mut upload);
         }
         // A statement may delete a row after it was read, and so take away the values that the batch keeps.
-        if let Some((hashes, epoch)) = hashes.zip(read_at) {
-            let keys = Keys::Hashes(hashes.into_iter().collect());
+        if let Some((keys, epoch)) = written.zip(read_at) {
             upload.batch.keys = vec![WrittenKeys { table: self.feed.topic.id, keys, is_checked: true }];
-            upload.batch.read = Some(Read { epoch, expires: None, lock: None });
+            upload.batch.read = Some(Read { epoch, expires: None, lock });
         }
         upload.writes = writes;
         Ok(Some((upload, rejected)))

@@ -9,6 +9,7 @@ use freshet_delivery::Route;
 use freshet_gateway::Gateway;
 use freshet_plan::{Table, Type};
 use freshet_protocol::Epoch;
+use freshet_protocol::gateway::{Keys, Lock, LockId};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_rows::lookup::{Condition, Lookup, RowLayout, Test};
@@ -21,6 +22,7 @@ use super::spelling::{CONFLICT, Spelling, USUAL};
 
 /// For the epoch, for a lookup, and for each round of pages.
 const WAIT_MAX: Duration = Duration::from_secs(30);
+const LOCK_TIME_MAX: Duration = Duration::from_secs(3);
 const KEYS_PER_LOOKUP: usize = 16;
 const LOOKUPS_AT_ONCE: usize = 1024;
 
@@ -131,6 +133,17 @@ pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]
         least = at.epoch.next();
     }
     Ok((rows, first))
+}
+
+/// Keeps other writers from these keys until the next batch is judged, or for [`LOCK_TIME_MAX`]. No outcome depends on that.
+pub(super) async fn lock(gateway: &Gateway, topic: &Topic, keys: Keys) -> LockId {
+    let (uplink, id) = (gateway.uplink.clone(), gateway.uplink.store().nonce());
+    _ = uplink.lock(Lock { id, table: topic.id, keys }).await;
+    tokio::spawn(async move {
+        tokio::time::sleep(LOCK_TIME_MAX).await;
+        uplink.unlock(id);
+    });
+    id
 }
 
 /// Passes on all rows of a table. Returns `false` if the workers have moved on from the epoch before the last.

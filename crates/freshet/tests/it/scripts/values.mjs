@@ -30,7 +30,7 @@ for (const [condition, count] of [
   [sql`NOT (name IN (${[]}))`, 2],
   [sql`id NOT IN (${[]}, ${[1]}, ${[]})`, 1],
   [sql`id <> ALL (ARRAY[${[]}])`, 2],
-  [sql`ARRAY[id] @> ARRAY[${[]}] AND ARRAY[${[]}] <> ARRAY[id]`, 2],
+  [sql`ARRAY[id] @> ARRAY[${[]}] AND ARRAY[${[]}] <@ ARRAY[id]`, 2],
   [sql`cardinality(ARRAY[${[]}]::int[]) = 0`, 2],
 ]) {
   const query = sql`SELECT id FROM t WHERE ${condition}`;

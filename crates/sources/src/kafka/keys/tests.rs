@@ -126,6 +126,23 @@ fn a_key_of_several_columns_is_compared_with_its_rows() {
 }
 
 #[test]
+fn equal_numbers_refuse_no_tombstone() {
+    for key in ["price", "item, price"] {
+        let fed = Fed::new(&format!("item INT, price NUMERIC, PRIMARY KEY ({key})"), "");
+        let of_record = if key == "price" { "1.5" } else { r#"{"item": 1, "price": 1.5}"# };
+        check(fed.records(&[(of_record, Some(r#"{"item": 1, "price": 1.50}"#)), (of_record, None)]), &["+ *", "- *"]);
+    }
+}
+
+#[test]
+fn partial_key_is_not_compared() {
+    let (fed, key) = (Fed::new("shop INT, id INT, PRIMARY KEY (shop, id)", ""), r#"{"shop": 1, "id": 2}"#);
+    check(fed.records(&[(key, Some(r#"{"id": "2"}"#)), (key, None)]), &["+ 1, 2", "- 1, 2"]);
+    let other = (key, Some(r#"{"id": 7}"#));
+    check(fed.records(&[other, other, (key, None)]), &["+ 1, 7", "+ 1, 7", "! has its name"]);
+}
+
+#[test]
 fn names_are_compared_after_the_keys_are_known_to_be_foreign() {
     let records = [("shop", Some(r#"{"id": 2}"#)), (r#"{"id": 7}"#, Some(r#"{"id": 1}"#)), (r#"{"id": 1}"#, None)];
     check(Fed::new("id INT PRIMARY KEY", "").records(&records), &["+ 2", "+ 1", "! has its name"]);
@@ -140,7 +157,7 @@ fn upgraded_table_learns_from_skipped_records() {
     {
         let (mut earlier, mut evidence) = (0, KeyEvidence::from_mark(IMPORTED, None));
         fed.records_after(&mut earlier, &[(skipped, row)]);
-        evidence.add_earlier(KeyEvidence::from_mark(earlier, None));
+        evidence.add_earlier(KeyEvidence::from_mark(earlier, None), false);
         let mut mark = evidence.to_mark(None);
         check(fed.records_after(&mut mark, &[(own, row)]), &["+ 7"]);
         check(fed.records_after(&mut mark, &[("7", None)]), &[expected]);
