@@ -754,6 +754,19 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3367](3367-up-ended-beside-an-added-worker.md) `freshet up` ended its cluster if a worker had been added by hand
 - [3368](3368-ci-runs-the-mended-cases.md) CI runs the cases of mended bugs
 - [3369](3369-what-the-fixes-cost-in-throughput.md) What the first fixes cost in throughput
+- [3370](3370-an-upgraded-table-learned-from-skipped-records.md) An upgraded table learned from records that it had skipped
+- [3371](3371-a-key-of-several-columns-was-not-compared.md) A Kafka key of several columns was not compared with its row
+- [3372](3372-a-deleted-row-came-back-with-a-null.md) A deleted row came back with a NULL
+- [3373](3373-outdated-views-are-built-again.md) Outdated views are built again without being asked
+- [3374](3374-stopped-tables-are-tested-in-the-real-mode.md) Stopped tables are tested in the real mode
+- [3375](3375-jdbc-read-values-under-old-columns.md) JDBC read values under old columns
+- [3376](3376-two-kinds-of-outdated-view-were-not-named.md) Two kinds of outdated view were not named
+- [3377](3377-a-backslash-dropped-a-where-clause.md) A backslash dropped a WHERE clause
+- [3378](3378-an-empty-array-became-a-text.md) An empty array became a text
+- [3379](3379-a-filter-of-none-matched-its-name.md) A filter of None matched its name
+- [3380](3380-clients-never-got-a-slow-snapshot.md) Clients never got a slow snapshot
+- [3381](3381-a-relative-path-lost-its-partition.md) A relative path lost its partition
+- [3382](3382-five-faults-in-the-comparison-of-kafka-keys.md) Five faults in the comparison of Kafka keys
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
@@ -899,3 +912,70 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3715](3715-copy-out-has-generated-column.md) COPY TO had the generated columns
 - [3716](3716-token-named-dots-cannot-be-revoked.md) A token named with dots could not be revoked
 - [3717](3717-sql-file-with-byte-order-mark-fails.md) A file with a byte order mark was a syntax error
+- [3750](3750-a-drop-in-a-fork-froze-backfills.md) Dropping a view that spun froze all later backfills
+- [3751](3751-ddl-waits-for-a-fork-in-one-place.md) Statements waited for a fork without an answer
+- [3752](3752-policies-and-corrections-waited-for-a-spinner.md) A policy or a correction waited for a replacement that spun
+- [3753](3753-a-cheap-replacement-of-a-spinner-failed.md) The cheap replacement of a view that spun failed
+- [3754](3754-a-fork-waited-for-its-parents-backfill.md) A fork's views waited for its parent's backfill
+- [3755](3755-a-forked-view-stopped-its-kernels-older-views.md) A new view that was forked off stopped the older views of its kernel
+- [3756](3756-an-unused-pool-made-and-ended-twins-for-ever.md) A pool without views made and ended twins for ever
+- [3757](3757-a-kernel-gives-back-its-disk.md) A kernel that filled the disk got the wrong view stopped
+- [3758](3758-a-retired-lookup-doubled-a-kernels-state.md) A lookup that came and went doubled its kernel's state each time
+- [3759](3759-every-state-names-what-it-waits-for.md) A team that was not healthy did not say why
+- [3760](3760-a-sink-waited-for-a-replaced-spinner.md) A sink waited for an hour for a replaced view that spun
+- [3761](3761-resume-blamed-a-running-view.md) `RESUME` took a running view for stopped
+- [3762](3762-an-older-catalog-saw-a-false-stop.md) An older catalog could see a stop that there was not
+- [3763](3763-a-stranded-view-stayed-stopped.md) A view that was to share a spinner's state could stay stopped
+- [3800](3800-state-is-collected-by-its-author.md) One stuck replica kept every team's old checkpoints
+- [3801](3801-unfinished-checkpoints-filled-the-reserve.md) Checkpoints that never ended kept the room that a `DROP` needed
+- [3802](3802-a-small-chain-kept-large-checkpoints.md) A small chain kept dozens of large checkpoints
+- [3803](3803-a-slow-backup-never-read-the-log.md) A slow backup never got past the log
+- [3804](3804-batches-left-the-store-by-epochs.md) Batches waited for epochs that never came
+- [3805](3805-the-log-kept-the-inodes.md) After a `DROP`, a resting cluster kept the inodes
+- [3806](3806-a-resting-leader-missed-an-older-copy.md) A resting leader did not notice an older copy of its store
+- [3807](3807-a-sink-kept-the-cluster-awake.md) A sink kept the cluster awake
+- [3808](3808-tables-shared-segments.md) An expired batch stayed beside another table's
+- [3809](3809-a-new-gateway-needed-a-write.md) A gateway that started while the store took no writes served nothing
+- [3810](3810-a-resting-kernel-erased-nothing.md) A resting kernel kept the columns of expired rows
+- [3811](3811-a-dead-pool-kept-the-log-for-an-hour.md) A dead pool kept all batches for an hour
+- [3812](3812-an-overtaken-backup-reported-a-loss.md) A backup that another had overtaken said that an object was missing
+- [3850](3850-a-flood-stopped-a-forked-view.md) A flood stopped a forked view
+- [3851](3851-early-deaths-never-stopped-a-view.md) Early deaths never stopped a view
+- [3852](3852-slow-workers-restarted-a-large-epoch.md) Slow workers restarted a large epoch
+- [3853](3853-threads-paged-at-once-in-small-steps.md) Threads paged at once in small steps
+- [3854](3854-views-that-swap-held-their-pool-up.md) Views that swap held their pool up
+- [3855](3855-four-faults-of-the-forks-rations.md) Four faults of the forks' rations
+- [3856](3856-a-twin-that-was-no-cover-counted-as-one.md) A twin that was no cover counted as one
+- [3900](3900-a-sink-counts-what-its-foreign-keys-have-done.md) A sink counts what its foreign keys have done
+- [3901](3901-a-change-of-type-altered-a-sinks-rows.md) A change of type altered a sink's rows
+- [3902](3902-a-sink-sends-the-certain-events-of-an-error.md) A sink sends the certain events of an error
+- [3903](3903-an-error-during-an-upgrade-held-a-sink.md) An error during an upgrade held a sink
+- [3904](3904-a-one-row-view-deleted-users-rows.md) A view of one row deleted the user's rows
+- [3905](3905-an-appending-sink-had-its-values-rounded.md) An appending sink had its values rounded
+- [3906](3906-values-that-postgresql-cannot-store.md) Values that PostgreSQL can't store
+- [3907](3907-one-key-has-one-partition.md) One key has one partition
+- [3908](3908-a-backlog-needs-no-disk.md) A backlog needs no disk
+- [3909](3909-max-lag-spares-a-view-that-another-pool-shows.md) `max_lag` spares a sink's view that another pool shows
+- [3910](3910-what-sinks-still-leave-out.md) What sinks still leave out, and how they are checked
+- [3911](3911-what-a-test-of-the-sinks-fixes-found.md) What a test of the sinks' fixes found
+- [3950](3950-a-transaction-has-one-now.md) A transaction has one `now()`
+- [3951](3951-a-reply-disowns-an-epoch-whose-rows-it-lacks.md) A reply disowns an epoch whose rows it does not have
+- [3952](3952-a-select-over-claims-and-a-jwt-without-a-subject.md) Two more ways to resume with other claims
+- [3953](3953-a-cursor-from-the-future-is-another-clusters.md) A cursor that is ahead is another cluster's
+- [3954](3954-a-resumed-query-followed-a-namesake.md) A resumed query followed a namesake
+- [3955](3955-a-plain-view-took-a-renamed-views-name.md) A plain view took a renamed view's name without its history
+- [3956](3956-a-posix-zone-in-a-text.md) A POSIX zone in a text was an hour off at the New Year
+- [3957](3957-nested-nullif-doubled.md) Nested `nullif` and chains of arrays doubled a plan
+- [3958](3958-the-past-was-refused-after-a-write.md) The past was refused after a write
+- [3959](3959-a-second-archiver-lost-rows.md) A second archiver lost rows
+- [3960](3960-a-snapshot-wrote-to-a-replaced-table.md) A snapshot wrote to a replaced table, and read a replaced column
+- [3961](3961-a-snapshot-had-an-earlier-now.md) A snapshot had an earlier epoch's `now()`
+- [3962](3962-a-window-closed-within-a-snapshot.md) A window closed within a snapshot
+- [3963](3963-a-new-column-failed-a-running-query.md) A new column failed a running query
+- [3964](3964-a-gateway-went-by-its-own-clock.md) A gateway went by its own clock
+- [3965](3965-a-resting-cluster-sent-no-wanted-snapshot.md) A resting cluster sent no wanted snapshot
+- [3966](3966-a-resumer-was-told-too-small-a-lag.md) A resumer was told too small a lag
+- [3967](3967-three-small-differences-in-transactions.md) Three small differences in transactions
+- [3968](3968-a-lone-query-is-no-longer-told-to-retry.md) A lone query is no longer told to try again
+- [3969](3969-the-test-of-overtaken-queries-waited-for-a-lost-order.md) The test of overtaken queries waited for a lost order
+- [3970](3970-twelve-finds-in-the-fixes-of-time-and-cursors.md) Twelve finds in the fixes of time and cursors
