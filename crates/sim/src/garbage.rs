@@ -6,6 +6,7 @@ use freshet_protocol::TeamId;
 use freshet_protocol::gateway::PoolSettings;
 use tokio::time::sleep;
 
+use crate::clients::occupy_second_pool;
 use crate::scenario::Scenario;
 use crate::simulate;
 use crate::world::{Dice, Role, World};
@@ -29,13 +30,20 @@ fn busy_scenario(seed: u64, dice: &mut Dice) -> Scenario {
     }
 }
 
+/// The catalog hardly changes, so the second pool keeps its view.
+fn with_second_pool(seed: u64, dice: &mut Dice, max_lag: Duration) -> Scenario {
+    let mut scenario = Scenario { admin_pause: Duration::from_secs(100), ..busy_scenario(seed, dice) };
+    scenario.pools.push((TeamId::first("east"), PoolSettings { backpressure: false, max_lag }));
+    scenario
+}
+
 /// The workers of a second pool are paused, so that it keeps its members and its checkpoint.
 pub fn run_beside_a_stuck_replica(seed: u64) -> Result<(), String> {
     let mut dice = Dice::new(seed);
-    let mut scenario = busy_scenario(seed, &mut dice);
-    scenario.pools.push((TeamId::first("east"), PoolSettings { backpressure: false, ..PoolSettings::default() }));
-    let stall = async |world: &World, _| {
+    let scenario = with_second_pool(seed, &mut dice, PoolSettings::default().max_lag);
+    let stall = async |world: &World, dice| {
         sleep(WARM_UP).await;
+        occupy_second_pool(world, dice).await;
         let stuck = world.hosts(Some(Role::Worker)).into_iter().skip(1).step_by(2);
         let _pauses = Vec::from_iter(stuck.map(|worker| world.pause(worker)));
         sleep(STAY).await;
@@ -72,10 +80,11 @@ pub fn run_in_a_full_store(seed: u64) -> Result<(), String> {
 /// The workers of a second pool die. Once its short `max_lag` has stopped its views, the log must not be kept for it.
 pub fn run_beside_a_dead_pool(seed: u64) -> Result<(), String> {
     let mut dice = Dice::new(seed);
-    let mut scenario = Scenario { storm: WARM_UP + 2 * STAY, ..busy_scenario(seed, &mut dice) };
-    scenario.pools.push((TeamId::first("east"), PoolSettings { backpressure: false, max_lag: Duration::from_secs(4) }));
-    let kill = async |world: &World, _| {
+    let scenario =
+        Scenario { storm: 2 * (WARM_UP + STAY), ..with_second_pool(seed, &mut dice, Duration::from_secs(4)) };
+    let kill = async |world: &World, dice| {
         sleep(WARM_UP).await;
+        occupy_second_pool(world, dice).await;
         world.hosts(Some(Role::Worker)).into_iter().skip(1).step_by(2).for_each(|worker| world.kill(worker));
         sleep(STAY).await;
         let sealed = world.status().expect("the leader is not struck").sealed_epoch;

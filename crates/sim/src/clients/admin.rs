@@ -42,20 +42,25 @@ pub async fn cancel_stopped_replan(world: &World) -> Option<()> {
 
 /// Builds a view on all events that there ever were, which reads every segment and page that had to be kept.
 pub async fn audit(world: &World, dice: Dice) {
-    insist_on_view(world, false, dice).await;
+    insist_on_view(world, false, 1, dice).await;
 }
 
 /// Makes a view that no epoch fits in memory with.
 pub async fn explode(world: &World, dice: Dice) {
-    insist_on_view(world, true, dice).await;
+    insist_on_view(world, true, 1, dice).await;
 }
 
-async fn insist_on_view(world: &World, greedy: bool, mut dice: Dice) {
+/// Makes a view in the second pool, which is then not closed while its workers are away.
+pub async fn occupy_second_pool(world: &World, dice: Dice) {
+    insist_on_view(world, false, 0b10, dice).await;
+}
+
+async fn insist_on_view(world: &World, greedy: bool, pools: u8, mut dice: Dice) {
     let id = ViewId(0);
     while !world.recorder.history().catalogs.values().flat_map(|catalog| &catalog.views).any(|view| view.id == id) {
         let create = |catalog: &mut Catalog, newest: Sealed| {
             let created = newest.catalog.version.next();
-            catalog.views.push(View { id, table: EVENTS, stages: 1, created, greedy, runaway: None, pools: 1 });
+            catalog.views.push(View { id, table: EVENTS, stages: 1, created, greedy, runaway: None, pools });
         };
         alter(world, &world.uplink(&mut dice), create).await;
         sleep(Duration::from_secs(1)).await;

@@ -6,7 +6,7 @@ mod poisoner;
 mod producer;
 mod reader;
 
-pub use admin::{administer, audit, cancel_stopped_replan, explode};
+pub use admin::{administer, audit, cancel_stopped_replan, explode, occupy_second_pool};
 pub use backup::back_up;
 pub use poisoner::poison;
 pub use producer::{probe, produce};
