@@ -20,3 +20,5 @@ A backup's own collector has no log to read. It deletes young state only if that
 
 **Tests.** `log::tests::authors`, and the simulator's `garbage_is_collected_beside_a_replica_that_stands_still`. In every simulated run, the bucket now follows the log by itself,
 and ends the run as soon as a whole, partial, kept or lent checkpoint lacks an object.
+Planted bugs that left out partial checkpoints, or the members' ranges, were caught by 3 of 22 and 5 of 6 seeds.
+The simulated test first passed under the old rule too, since its stuck pool lost its last view and was closed. It now keeps one.

@@ -10,3 +10,4 @@ It does so only if it has not connected again since it began that part. Then no 
 Dividing the room among replicas was left out. One that is promised too much is refused, and its next try is without rewrites.
 
 **Test.** The simulator's `a_full_store_gets_back_the_room_of_checkpoints_that_never_ended`, for which its bucket has a capacity.
+`full_store` then passed with four seeds of four, and the room was back after 25 to 46 s. Its failure was not reproduced beforehand.

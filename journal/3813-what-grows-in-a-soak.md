@@ -1,0 +1,11 @@
+# 3813: What grows in a soak
+
+A review saw a gateway grow from 38 to 67 MB over 355 rounds of creating, following and dropping a view.
+
+**One leak was found, by reading.** A gateway kept the placement and the inquiries' bookkeeping of every team that it had ever heard of, and each fork is a new team. It now forgets those of a team that the status no longer lists. The test is `a_closed_fork_is_forgotten`.
+
+**That loop itself levels off.** With mimalloc told to give memory back at once, the gateway had 49 MiB after 1,400 rounds, and 51 after 4,600. Creating and dropping 30,000 views in bulk left it at 36.
+The worker went on growing by about 5 KB a round. Its heap had more and more links of checkpoint chains, which end at 80 for each vnode.
+
+**The soak does not pass yet.** `audit/cases/soak.py` runs DDL, forks and faults under a steady load. After 30 minutes the workers, the state, the segments and the log had levelled off. The gateways and the standby had not:
+the gateway that only serves subscribers gained 0.8 MiB a minute. Two bounded lists were still filling then, the gateway's 65,000 epochs and the catalog's 10,000 dropped views. Whether they explain all of it is not known.
