@@ -23,4 +23,4 @@ Five cases of the worst classes are apart although they need no other binary. Th
 
 ## Not done
 
-Five of the six cases that had come back are now named among the known issues, and are not mended. CI runs no scenario of the promise check.
+Five of the six cases that had come back are now named among the known issues, and are not mended. CI ran no scenario of the promise check at first. It now runs six short ones, and leaves their limits of time unjudged.
