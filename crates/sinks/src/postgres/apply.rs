@@ -354,6 +354,10 @@ impl<'a> Part<'a> {
         change.add(&self.deleted, -1);
         change.add(&self.updated, -1);
         asked.deleted += self.deleted.rows + moved.rows;
+        for rest in self.staged.deletions().into_iter().filter(|_| self.deleted.rows > 0).collect::<Vec<_>>() {
+            let left = client.query_one(&format!("SELECT count(*) FROM {table} AS stored, {rest}"), &[]).await?;
+            asked.spared += left.try_get::<_, i64>(0)?;
+        }
         asked.updated += self.updated.rows - moved.rows - skipped;
         Ok(change)
     }

@@ -18,6 +18,8 @@ use super::contents::TREE;
 #[derive(Default)]
 pub struct Asked {
     pub deleted: i64,
+    /// At most so many of those are still there, since a trigger has spared them.
+    pub spared: i64,
     pub updated: i64,
 }
 
@@ -101,6 +103,7 @@ impl Counts {
                  Delete those yourself, or change the foreign key"
             );
         }
-        Ok(grown(true, |it| it.deleted)?.1 > asked.deleted || grown(true, |it| it.updated)?.1 > asked.updated)
+        Ok(grown(true, |it| it.deleted)?.1 > (asked.deleted - asked.spared).max(0)
+            || grown(true, |it| it.updated)?.1 > asked.updated)
     }
 }
