@@ -96,5 +96,20 @@ def repeated_create_of_forked_view_fails():
         return status != 200 or took > 20, f"the repeat got {status} {reply.get('error', {}).get('code', '')} after {took:.0f} s"
 
 
+@bug
+def spinner_stays_in_costly_views_fork():
+    """Just after DDL, a view that spins stays in the fork of the costly view that it reads, so its cheap replacement waits."""
+    with Cluster(workers=2) as c:
+        c.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1);"
+              f"CREATE MATERIALIZED VIEW costly AS SELECT max(size) AS n, max({SPIN}) FROM (SELECT n AS size, least(n, 50000) AS n FROM t) t;"
+              f"CREATE MATERIALIZED VIEW spinner AS SELECT max({SPIN}) FROM costly")
+        created = c.status()["sealed_epoch"]
+        assert not CONTROL or until(lambda: c.status()["checkpoint_epoch"] > created + 1, 60)
+        c.send("t", [{"id": 1, "n": 900_000}])
+        assert until(c.forked, 30), "no view was forked off"
+        status, _ = c.sql("CREATE OR REPLACE MATERIALIZED VIEW spinner AS SELECT n FROM costly", timeout=40)
+        return status != 200, f"status within 40 s (0 is none): {status}; the forks have {[fork['views'] for fork in c.status()['forks']]}"
+
+
 if __name__ == "__main__":
     main()

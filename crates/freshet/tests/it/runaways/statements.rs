@@ -34,6 +34,10 @@ async fn whatever_needs_a_stuck_fork_is_refused_whole_and_names_its_view() {
     let mut scene = Scene::with_views("400ms", &views).await;
     scene.cluster.add_to_pool("adhoc").unwrap();
     scene.cluster.settle().await.unwrap();
+    // A backfill of one step may end in the log before its fork has computed that.
+    for _ in 0..10 {
+        scene.run("INSERT INTO kept SELECT 1 FROM generate_series(1, 10000)").await;
+    }
     scene.run(&format!("{SPIN}; INSERT INTO sizes VALUES (900000)")).await;
     scene.run(&format!("CREATE MATERIALIZED VIEW unbuilt AS SELECT max({SLOW}) AS x FROM kept")).await;
     scene.until_behind("unbuilt").await;

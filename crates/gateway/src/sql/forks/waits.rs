@@ -30,14 +30,10 @@ pub(crate) fn is_behind(status: &Status, team: &TeamId) -> bool {
     lagging_fork(status, team, BEHIND_AFTER).is_some()
 }
 
-/// If the team is a fork that no request waits for any more: the reason, which names the views that keep it behind.
+/// If the team is a fork that no request waits for any more: the reason, which names its views, oldest first.
 pub(crate) fn stuck_fork(status: &Status, catalog: &Catalog, team: &TeamId) -> Option<String> {
-    let fork = lagging_fork(status, team, STUCK_AFTER)?;
-    let mut views = Vec::from_iter(fork.fork.iter().flat_map(|fork| &fork.views).copied());
-    views.retain(|view| catalog.replicas(*view).iter().any(|replica| replica.team == *team));
-    if views.is_empty() {
-        views = views_served_by(catalog, team);
-    }
+    lagging_fork(status, team, STUCK_AFTER)?;
+    let views = views_served_by(catalog, team);
     let names = quoted_names(&Vec::from_iter(views.into_iter().map(|view| catalog.name_after_swap(view))));
     Some(format!("the fork {team} is over {} s behind with {names}", STUCK_AFTER.as_secs()))
 }
