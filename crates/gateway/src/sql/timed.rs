@@ -1,19 +1,19 @@
 //! Refuses the writes in which a transaction's `now()` would cost rows in silence.
 
-use freshet_plan::{Expr, ExprKind, Function, Op, Plan, Table, Type};
+use freshet_plan::{Expr, ExprKind, Function, Op, Plan, Table, Type, Value};
 use freshet_protocol::Epoch;
-use freshet_protocol::work::Operation;
-use freshet_rows::Batch;
+use freshet_rows::{Batch, value_at};
 use freshet_sql::{Condition, RepeatedKeys, Write};
 
 use super::now::has_view_over_now;
 use super::schema::Schema;
-use super::stored::{duplicate_key, keys_of};
+use super::stored::duplicate_key;
 use super::write::{relations_read, tables_behind};
 use super::{Running, Session};
+use crate::ingest::encode_keys;
 use crate::{Error, Result};
 
-/// The time by which a transaction has last chosen rows of a table, to copy them to another.
+/// The earliest time by which a transaction has chosen rows of a table, to copy them to another.
 #[derive(Clone, Copy)]
 pub(super) enum ChosenBy {
     OwnTime,
@@ -29,28 +29,48 @@ impl Session {
         table: &Table,
         (write, batches): (&Write, &[Batch]),
     ) -> Result<()> {
-        let is_timed =
-            is_plain_insert(running, write) && table.key.iter().flatten().any(|at| timed_columns(&write.plan)[*at]);
-        let Some(own) = self.transaction.tables.get(&write.table).filter(|_| is_timed).cloned() else { return Ok(()) };
+        let own = self.transaction.tables.get(&write.table).filter(|_| is_plain_insert(running, write)).cloned();
+        let (Some(own), Some(key)) = (own, table.key.clone()) else { return Ok(()) };
+        let is_timed = key.iter().any(|at| timed_columns(&write.plan)[*at]);
+        let now = self.transaction.now.map(|now| Value::Int(now.0));
         let (of_table, batches) = (table.clone(), batches.to_vec());
-        if !running.compute(move || Ok(keys_of(&of_table, &batches).iter().any(|key| own.has_row(key)))).await? {
+        let collides = move |batch: &Batch| {
+            // The client may have read `now()`, and sent it back.
+            let has_now = |row| key.iter().any(|at| Some(value_at(&batch.columns[*at], row)) == now);
+            encode_keys(&of_table, &batch.columns)
+                .iter()
+                .enumerate()
+                .any(|(row, it)| own.has_row(it) && (is_timed || has_now(row)))
+        };
+        if !running.compute(move || Ok(batches.iter().any(collides))).await? {
             return Ok(());
         }
         Err(duplicate_key(table, "the transaction has one now(), and has written this key before")
             .hint("For a new row write statement_timestamp(), or commit first. To replace the row, use ON CONFLICT DO UPDATE."))
     }
 
-    /// Fails if a `DELETE` goes by a view over `now()` that is later than the time by which the transaction has copied rows
+    /// Fails if a `DELETE` or an `UPDATE` goes by a view over `now()` that is later than the time by which the transaction has copied rows
     /// of its table. The write has read this epoch.
-    pub(super) fn check_copied_in_time(&mut self, schema: &Schema, write: &Write, epoch: Epoch) -> Result<()> {
+    pub(super) fn check_copied_in_time(
+        &mut self,
+        running: &Running,
+        schema: &Schema,
+        write: &Write,
+        epoch: Epoch,
+    ) -> Result<()> {
         let catalog = &schema.stored.catalog;
         let is_by_view = self.settings.snapshot().is_none() && has_view_over_now(catalog, relations_read(write));
-        if write.operation == Operation::Insert && (is_by_view || chooses_by_now(&write.plan)) {
-            let chosen_by = if chooses_by_now(&write.plan) { ChosenBy::OwnTime } else { ChosenBy::View(epoch) };
-            let copied = tables_behind(catalog, relations_read(write)).into_iter().filter(|it| *it != write.table);
-            self.transaction.copied.extend(copied.map(|table| (table, chosen_by)));
+        if running.statement().get().is_none_or(|it| it.tag() == "INSERT") {
+            for table in tables_behind(catalog, relations_read(write)).into_iter().filter(|it| *it != write.table) {
+                if chooses_by_now(&write.plan) {
+                    self.transaction.copied.insert(table, ChosenBy::OwnTime);
+                } else if is_by_view {
+                    self.transaction.copied.entry(table).or_insert(ChosenBy::View(epoch));
+                }
+            }
+            return Ok(());
         }
-        if write.operation == Operation::Insert || !is_by_view || chooses_by_now(&write.plan) {
+        if !is_by_view {
             return Ok(());
         }
         let name = &schema.catalog().tables[&write.table].name;
@@ -61,8 +81,7 @@ impl Session {
             Some(ChosenBy::View(then)) if *then < epoch => Error::conflict(message),
             Some(ChosenBy::View(_)) | None => return Ok(()),
         };
-        Err(error
-            .hint("This would delete rows uncopied. Use REPEATABLE READ, or delete by the same condition on now()."))
+        Err(error.hint("This would change rows uncopied. Use REPEATABLE READ, or only the same condition on now()."))
     }
 }
 
@@ -96,10 +115,14 @@ fn reads(expr: &Expr, timed: &[bool], count: fn(&Expr) -> bool) -> bool {
     }
 }
 
-/// Whether a value is not rounded to a day or another span, which many moments share.
+/// Whether a value is not rounded to an hour or more, in which case many statements are meant to share it.
 fn is_exact(expr: &Expr) -> bool {
-    let rounds = |name: &str| name.starts_with("date_trunc") || name.starts_with("date_bin");
-    expr.ty != Type::Date && !matches!(&expr.kind, ExprKind::Call(Function::Named(name), _) if rounds(name))
+    let is_coarse = |field: &Expr| {
+        matches!(&field.kind, ExprKind::Literal(Value::Text(field))
+            if ["hour", "day", "week", "month", "quarter", "year"].iter().any(|it| field.eq_ignore_ascii_case(it)))
+    };
+    let rounds = matches!(&expr.kind, ExprKind::Call(Function::Named(name), args) if name.starts_with("date_trunc") && is_coarse(&args[0]));
+    expr.ty != Type::Date && !rounds
 }
 
 /// What a plan does with `now()`.
@@ -126,7 +149,13 @@ impl Uses {
         let column = |at: usize| match &plan.op {
             Op::Now => true,
             Op::Project(exprs) => is_timed(&exprs[at]),
-            Op::Aggregate(aggregate) => aggregate.group.get(at).is_some_and(is_timed),
+            Op::Aggregate(aggregate) => match aggregate.group.get(at) {
+                Some(group) => is_timed(group),
+                None => {
+                    aggregate.calls.get(at - aggregate.group.len()).is_some_and(|call| call.arg.iter().any(is_timed))
+                }
+            },
+            Op::Series { start: source, .. } | Op::Unnest(source) if at == timed.len() => is_timed(source),
             Op::Union => inputs.iter().any(|input| input.columns[at]),
             _ => timed.get(at) == Some(&true),
         };

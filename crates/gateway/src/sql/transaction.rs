@@ -250,7 +250,7 @@ impl Session {
         for source in tables_behind(&schema.stored.catalog, relations_read(&write)) {
             self.note_source(schema, source, rows.epoch);
         }
-        self.check_copied_in_time(schema, &write, rows.epoch)?;
+        self.check_copied_in_time(running, schema, &write, rows.epoch)?;
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);
         }

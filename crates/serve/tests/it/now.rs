@@ -139,6 +139,9 @@ async fn explicit_now_in_key_replaces_rows() {
     let link = scene.administrator().await;
     for (rows, second) in [
         ("VALUES (now(), NULL)", "23505"),
+        ("VALUES (date_trunc('second', now()), NULL)", "23505"),
+        ("SELECT max(now()), NULL FROM generate_series(1, 2)", "23505"),
+        ("VALUES (date_trunc('day', now()), NULL)", ""),
         ("SELECT localtimestamp + n * INTERVAL '1 day', NULL FROM generate_series(1, 2) n", "23505"),
         ("VALUES (now(), NULL) ON CONFLICT (at) DO UPDATE SET seen = now()", ""),
         ("VALUES (statement_timestamp(), NULL)", ""),
@@ -166,7 +169,15 @@ async fn view_deletes_what_now_has_not_copied() {
     ] {
         one.run(&format!("ROLLBACK; {begin}; INSERT INTO done SELECT id, now() FROM {source}")).await;
         pass_an_epoch(&other).await;
-        one.gets("DELETE FROM jobs WHERE id IN (SELECT id FROM ripe)", deletion).await;
+        if !deletion.is_empty() {
+            one.run("INSERT INTO done TABLE ripe").await;
+        }
+        one.run("SAVEPOINT s").await;
+        for change in
+            ["DELETE FROM jobs WHERE", "UPDATE jobs SET due = NULL WHERE", "DELETE FROM jobs WHERE due <> now() AND"]
+        {
+            one.gets(&format!("ROLLBACK TO s; {change} id IN (SELECT id FROM ripe)"), deletion).await;
+        }
     }
 }
 
