@@ -30,12 +30,13 @@ class Cluster:
     def __init__(
         self, binary, folder, record, rng,
         on_s3=False, relayed=False, own_machines=False, route=None, threads=1, memory="2GiB", hurried=False, shift=0,
-        disk=None,
+        disk=None, forks=True,
     ):
         self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed
         # By role, unless a node has flags of its own.
         self.flags = {"w": ["--threads", str(threads), "--memory", memory], "c": [], "g": []}
         self.flags["w"] += ["--cache-size", disk] if disk else []
+        self.flags["w"] += [] if forks else ["--view-cpu-limit", "1h"]
         self.flags["c"] += ["--route", route] if route else []
         self.flags["c"] += ["--epoch-interval", "10ms", "--checkpoint-interval", "100ms"] if hurried else []
         self.shift = {}  # What is added to the port of a node that has moved.

@@ -9,4 +9,6 @@ An independent test of [3850](3850-a-flood-stopped-a-forked-view.md) found them.
 | `flood_of_fork_holds_other_tables_back` | Batches waited 6 s for a ration that could never take them, and filled the gateway's buffer. | Such a batch is refused at once. |
 | `slow_fork_lets_whole_flood_in` | A fork of under 2,000 rows a second limited no surge, so 30 s of flood were eight hours of its work. | It does once it has work for half of `max_lag`. |
 
+The audit's `flood_on_new_leader` then failed beside a compiler: whenever the starved fork paused for 1.5 s, the whole flood got in. A surge that is being held now stays held for 10 s more.
+
 **Cost.** A view that takes over two seconds for each row holds producers back only part of the time, and is stopped once the rest adds up to `max_lag`.

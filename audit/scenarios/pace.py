@@ -14,7 +14,7 @@ from cluster import port
 from record import Batch, View
 from workload import hospital
 
-from .common import WORKERS, leader, scenario, settled
+from .common import WORKERS, leader, scenario, settled, status
 
 FRESH_S = 2
 FRESH_IN_A_MOVE_S = 5
@@ -163,6 +163,12 @@ async def flood_on_new_leader(cluster, traffic, rng):
     await flood(cluster, traffic, rng, workers=[])
 
 
+@scenario(forks=False)
+async def flood_without_forks(cluster, traffic, rng):
+    """As either of the two, but the costly view overloads its own team, and so must stay within 10 s."""
+    await flood(cluster, traffic, rng, workers=rng.choice([[], ["w1"]]))
+
+
 @scenario()
 async def flood(cluster, traffic, rng, workers=("w1",)):
     """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up for good."""
@@ -193,20 +199,31 @@ async def flood(cluster, traffic, rng, workers=("w1",)):
             record.batches.append(Batch("sparks", rows, False, sent, time.time(), reply["epoch"]))
             seq += 1
 
+    lags = []  # When the status had the view in a fork, and how many seconds behind.
+
+    async def watch_forks():
+        while True:
+            forks = (await status(traffic)).get("forks", [])
+            lags.extend((time.time(), fork["lag_ms"] / 1000) for fork in forks if "costly" in fork["views"])
+            await sleep(0.5)
+
+    watcher = asyncio.create_task(watch_forks())
     producers = asyncio.gather(*(produce(f"flood{number}") for number in range(600)))
     await sleep(28)
     crashed = time.time()
     await cluster.crash(*workers, await leader(traffic))
     await producers
     batches = list(record.batches)
-    # A fork can't be told from a view that spins until it has finished some epochs, so it may be further behind.
-    is_forked = any("forking costly views off" in log.read_text() for log in cluster.folder.glob("c*.log"))
-    for stream, limit in zip(streams, [10, 60 if is_forked else 10]):
+    for stream in streams:
         await traffic.reach(stream, max(batch.epoch for batch in batches))
         for batch in batches:
             seen = next(at for at, message in stream.messages if message["epoch"] >= batch.epoch)
             # What the crash itself adds to a batch that was already acknowledged is no fault of admission.
-            if (ahead := (min(seen, crashed) if batch.acknowledged < crashed else seen) - batch.acknowledged) > limit:
+            ahead = (min(seen, crashed) if batch.acknowledged < crashed else seen) - batch.acknowledged
+            # A fork can't be told from a spinner until it has finished some epochs. It may be further behind, if the status says so.
+            reported = max((lag for at, lag in lags if stream is streams[1] and batch.acknowledged <= at <= seen), default=0)
+            if ahead > min(max(10, reported + 5), 60):
                 record.breach("overload", f"epoch {batch.epoch} was acknowledged {ahead:.0f} s ahead of the results")
+    watcher.cancel()
     if not record.counts["batches given up after 429"]:
         record.breach("overload", "nobody was refused")

@@ -26,8 +26,8 @@ use crate::node::NodeFlags;
 use crate::process::stop_requested;
 
 const DISK_WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// A fork's thread gets a tenth of a processor that another thread wants too.
-const FORK_NICENESS: i32 = 10;
+/// A fork's thread gets a quarter of a processor that another program wants too. The engine has it give way further to its own worker.
+const FORK_NICENESS: i32 = 5;
 
 #[derive(clap::Args)]
 pub struct Flags {

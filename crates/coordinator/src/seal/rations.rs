@@ -1,7 +1,7 @@
 //! Holds producers back for the forks that advance, so that a flood can't take one further and further behind.
 //!
 //! A fork's *ration* is the rows a second that its tables take together. Other tables are not concerned, and a fork that
-//! stands still has none, so a view that spins holds nobody back.
+//! stands still holds back only a flood that it was holding already, for a few seconds.
 //!
 //! - A fork that is a few seconds behind limits only a *surge*. Its tables keep at least the rate that they had before, so a
 //!   view that is too costly for the usual input falls behind alone.
@@ -53,6 +53,8 @@ struct Ration {
     limits_surge: bool,
     /// The `max_lag` of which it has passed half.
     neared: Option<Duration>,
+    /// When the ration was last used up while the fork advanced.
+    flooded: Option<Instant>,
     was_behind: Instant,
     reviewed: Instant,
     /// `None` while nobody is held back.
@@ -90,11 +92,19 @@ impl Ration {
             self.neared = Some(max_lag);
         }
         let share = if self.was_behind == now { SHARE_WHILE_BEHIND } else { SHARE_AFTERWARDS };
-        let rate = match self.neared == Some(max_lag) {
-            _ if !headway.is_advancing(now) => None,
-            true => Some(pace.min(headway.pace_max()) * share),
-            false => self.limits_surge.then(|| self.usual.max(pace.max(PACE_MIN) * share)),
+        let without_surge = self.usual.max(pace.max(PACE_MIN) * share);
+        let rate = if !headway.is_advancing(now) {
+            // Each second of a flood that gets in during a mere pause can be a minute of work.
+            self.flooded.is_some_and(|flooded| now - flooded < LINGER).then_some(without_surge)
+        } else if self.neared == Some(max_lag) {
+            Some(pace.min(headway.pace_max()) * share)
+        } else {
+            let may_be_fast = headway.pace().is_none() && headway.pace_max() > PACE_MIN;
+            (self.limits_surge || may_be_fast).then_some(without_surge)
         };
+        if headway.is_advancing(now) && self.balance.is_some_and(|balance| balance.credit < 0.0) {
+            self.flooded = Some(now);
+        }
         self.tables = tables;
         self.balance = rate.map(|rate| {
             let Balance { credit, spare, .. } = self.balance.unwrap_or(Balance { rate, credit: rate, spare: 0.0 });
@@ -144,6 +154,7 @@ impl Rations {
                         usual,
                         limits_surge: false,
                         neared: None,
+                        flooded: None,
                         was_behind: now,
                         reviewed: now,
                         balance: None,
@@ -311,7 +322,8 @@ mod tests {
             let mut scene = Scene::new();
             scene.run(20, 50_000, 100_000);
             scene.run(seconds_of_flood, 100_000, 10_000);
-            scene.run(2, 100_000, 0);
+            scene.run(2, 50_000, 0);
+            assert_eq!(scene.run(10, 50_000, 0), 1.0);
             assert_eq!(scene.run(200, 100_000, 0), 1.0);
             assert!(scene.headway.standstill() > MAX_LAG);
         }
@@ -323,8 +335,8 @@ mod tests {
         for generation in 1..=5 {
             scene.sighting.generation = Generation(generation);
             scene.run(1, 100_000, 10);
-            scene.run(2, 100_000, 0);
-            assert_eq!(scene.run(40, 100_000, 0), 1.0);
+            scene.run(12, 100_000, 0);
+            assert_eq!(scene.run(30, 100_000, 0), 1.0);
         }
         assert!(scene.headway.standstill() > MAX_LAG);
     }
@@ -367,6 +379,13 @@ mod tests {
         scene.run(20, 100, 500);
         scene.run(5, 100_000, 500);
         assert!(scene.run(30, 100_000, 500) < 0.02);
+    }
+
+    #[test]
+    fn a_pause_of_the_fork_lets_no_flood_in() {
+        let mut scene = Scene::new();
+        scene.run(20, 100_000, 10_000);
+        assert!(scene.run(8, 100_000, 0) < 0.2);
     }
 
     #[test]

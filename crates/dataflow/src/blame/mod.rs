@@ -13,6 +13,7 @@
 
 mod abort;
 mod advance;
+mod courtesy;
 mod pairs;
 mod reads;
 mod supervisor;

@@ -19,6 +19,7 @@ use freshet_protocol::{Epoch, ViewId};
 use freshet_scalar::Program;
 
 use super::advance::Advance;
+use super::courtesy::{self, Running};
 use super::pairs::{self, Heaviest, PairSample, Use};
 use super::turns::{PAGING_NANOS_MAX, Turn};
 use super::{Limits, ORDINARY_NANOS_PER_ROW, Probe, Reads, Site, Wiring, abort, lock, watchdog};
@@ -102,6 +103,7 @@ struct Supervisor {
     announced: Option<(Culprit, Evidence)>,
     wary_bytes: i64,
     advance: Advance,
+    running: Running<'static>,
     turn: Option<Turn>,
     /// For the joins that have been judged, what [`Wiring::wanted_pairs`] and [`Wiring::narrower`] gave.
     wanted_pairs: RefCell<BTreeMap<usize, Vec<(Site, Program)>>>,
@@ -151,6 +153,7 @@ pub fn supervise<T>(
         excess_bytes: 0,
         reviewed_bytes: 0,
         has_passed_room: false,
+        running: courtesy::OF_PROCESS.enter(limits.is_fork.load(Relaxed)),
         announced: None,
         wary_bytes: WARY_BYTES_MIN,
         advance: Advance::new(round, &probe.reads),
@@ -323,6 +326,7 @@ impl Supervisor {
 
     #[cold]
     fn charge_cpu(&mut self) -> Result<(), Halt> {
+        self.running.give_way();
         if self.advance.review(&self.probe.reads) && self.probe.exploding.load(Relaxed) == 0 {
             self.limits.has_advanced.store(true, Relaxed);
         }

@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use crate::support::cluster;
 
-/// It only keeps a failure from hanging. These views get forked off, and a fork gets little of a busy machine.
-const WAIT_MAX: Duration = Duration::from_secs(480);
+/// It only keeps a failure from hanging.
+const WAIT_MAX: Duration = Duration::from_secs(120);
 const ROWS: usize = 20_000;
 /// The gateways' `--memory`, and the 200 MiB by which a process may pass it.
 const PEAK_KIB_MAX: usize = (256 + 200) * 1024;

@@ -17,8 +17,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-/// It only keeps a failure from hanging. A fork has a low priority, so on a busy machine it gets a small part of a core.
-const WAIT_MAX: Duration = Duration::from_secs(480);
+/// It only keeps a failure from hanging.
+const WAIT_MAX: Duration = Duration::from_secs(120);
 
 /// Takes a long time if `n` is large, and no memory to speak of.
 const SLOW: &str = "length(translate(repeat('a', n), repeat('b', n), ''))";

@@ -184,5 +184,25 @@ async fn flood_stops_forked_view_only_if_that_stands_still() {
     scene.run("ALTER POOL default SET (max_lag = '10 seconds')").await;
     let status = scene.until("two views are stopped", |status| status.stops.len() >= 2).await;
     assert_eq!(status.others["stopped_views"], json!(["spinner", "pairs"]));
+    let is_past_max_lag = |fork: &Value| fork["views"] == json!(["sound"]) && fork["lag_ms"].as_u64() > Some(10_000);
+    assert!(forks(&status).any(is_past_max_lag));
     scene.beat().await;
+}
+
+#[tokio::test]
+async fn a_flood_is_held_back_for_a_forked_view_which_then_has_every_acknowledged_row() {
+    let mut scene = Scene::new(1, "1GiB", "200ms").await;
+    let view = format!("CREATE MATERIALIZED VIEW sound AS SELECT sum({HASH}) FROM t");
+    scene.run(&format!("CREATE TABLE t (id INT, n INT); {view}")).await;
+    let (batch, mut batches) = ("INSERT INTO t SELECT generate_series(1, 500), 12000", 1);
+    scene.run(batch).await;
+    assert_eq!(scene.forked().await, ["sound"]);
+    scene.run("ALTER POOL default SET (max_lag = '6 seconds')").await;
+    while !scene.client.status().await.unwrap().bottleneck.is_some_and(|it| it.contains("the fork")) {
+        assert!(batches < 200, "nothing is held back");
+        scene.run(batch).await;
+        batches += 1;
+        sleep(Duration::from_millis(150)).await;
+    }
+    assert_eq!(scene.run_once_computed("TABLE sound").await, json!([[batches * 500 * 32]]));
 }

@@ -252,10 +252,10 @@ def write(cluster, statement):
 
 def come_and_go(cluster, key):
     """One alert comes and goes, and another takes the place of the one before it. Returns the four events."""
-    write(cluster, "INSERT INTO t VALUES (0, 1)")
-    write(cluster, "DELETE FROM t WHERE id = 0")
-    write(cluster, f"INSERT INTO t VALUES ({key}, 1)")
-    write(cluster, f"DELETE FROM t WHERE id = {key - 1}")
+    cluster.run("INSERT INTO t VALUES (0, 1)")
+    cluster.run("DELETE FROM t WHERE id = 0")
+    cluster.run(f"INSERT INTO t VALUES ({key}, 1)")
+    cluster.run(f"DELETE FROM t WHERE id = {key - 1}")
     return [(None, (0, 1)), ((0, 1), None), (None, (key, 1)), ((key - 1, 1), None)]
 
 
@@ -270,7 +270,7 @@ def cluster_with_alerts():
 
 def replaced_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
-        write(cluster, "INSERT INTO t SELECT generate_series(101, 4100), 12000")
+        cluster.run("INSERT INTO t SELECT generate_series(101, 4100), 12000")
         assert until(lambda: cluster.forked() == {"alerts"}, 60)
         events = come_and_go(cluster, 2)
         cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE n = 1 OR id = 101")
@@ -278,7 +278,7 @@ def replaced_in_forks():
         assert have_sent(cluster, within=300), show_sinks(cluster)
         equal(taken(receiver, "s"), events)
 
-        cluster.run(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}", timeout=300)
+        cluster.run(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}")
         events = [((101, 12000), None), *come_and_go(cluster, 4)]
         assert have_sent(cluster, within=300), show_sinks(cluster)
         equal(taken(receiver, "s"), events)
@@ -288,9 +288,9 @@ def stopped_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
         for key, waits_for_max_lag in ((2, True), (3, False)):
             rows = "101, -900000" if waits_for_max_lag else "generate_series(101, 200000), 12000"
-            write(cluster, f"INSERT INTO t SELECT {rows}")
+            cluster.run(f"INSERT INTO t SELECT {rows}")
             events = come_and_go(cluster, key)
-            write(cluster, "DELETE FROM t WHERE id > 100")
+            cluster.run("DELETE FROM t WHERE id > 100")
             assert until(lambda: any(fork["lag_ms"] > 2000 for fork in cluster.status()["forks"]), 60)
             assert not waits_for_max_lag or cluster.stop_spinners("alerts")
             send(cluster, "ALTER MATERIALIZED VIEW alerts RESUME")
