@@ -9,5 +9,5 @@ The worker went on growing by about 5 KB a round. Its heap had more and more lin
 
 **The soak does not pass yet.** `audit/cases/soak.py` runs DDL, forks and faults under a steady load. After 30 minutes the workers, the state, the segments and the log had levelled off. The gateways and the standby had not:
 the gateway that only serves subscribers gained 0.8 MiB a minute. Two bounded lists were still filling then, the gateway's 65,000 epochs and the catalog's 10,000 dropped views. Whether they explain all of it is not known.
-By 40 minutes that gateway had slowed to half the rate. The one that also runs queries went from 91 to 227 MiB, in step with its threads, which went from 86 to 191. In an earlier run nearly all of those were Tokio's,
-which read a directory store. Each keeps a cache of the allocator, so a limit on them is the next thing to try.
+By 35 minutes that gateway had slowed to half the rate. The one that also runs queries went from 91 to 227 MiB, in step with its threads, which went from 86 to 191. In an earlier run nearly all of those were Tokio's,
+which read a directory store. Each keeps a cache of the allocator, so a limit on them is the next thing to try. At the end, after 40 minutes, only this gateway failed the soak.
