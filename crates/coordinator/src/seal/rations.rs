@@ -28,7 +28,7 @@ const SHARE_AFTERWARDS: f64 = 1.5;
 /// if it were this fast.
 const PACE_MIN: f64 = 2000.0;
 /// The usual rate is the higher of those over these times, and this much more is no surge.
-const USUAL_SPANS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
+const USUAL_SPANS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(10)];
 const USUAL_HEADROOM: f64 = 1.25;
 /// Those times end where the fork fell behind, but no longer ago than this.
 const USUAL_AGE_MAX: Duration = Duration::from_secs(5);
