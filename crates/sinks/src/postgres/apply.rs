@@ -355,8 +355,12 @@ impl<'a> Part<'a> {
         change.add(&self.updated, -1);
         asked.deleted += self.deleted.rows + moved.rows;
         for rest in self.staged.deletions().into_iter().filter(|_| self.deleted.rows > 0).collect::<Vec<_>>() {
-            let left = client.query_one(&format!("SELECT count(*) FROM {table} AS stored, {rest}"), &[]).await?;
-            asked.spared += left.try_get::<_, i64>(0)?;
+            let left = hasher.checksum(client, &format!("SELECT stored.* FROM {table} AS stored, {rest}")).await?;
+            asked.spared += left.rows;
+            // Otherwise some of them may be new rows in the place of deleted ones.
+            if !self.staged.is_snapshot && !self.staged.description.has_rules {
+                change.add(&left, 1);
+            }
         }
         asked.updated += self.updated.rows - moved.rows - skipped;
         Ok(change)

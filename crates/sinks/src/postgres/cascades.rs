@@ -4,8 +4,8 @@
 //! may read them. A commit compares those counts before and after its statements, and is rolled back unless:
 //!
 //! - no table of the user's that a cascade can reach has lost a row, and
-//! - the sink's own tables have had no more rows deleted or updated than the sink has asked for. If they have, a
-//!   trigger may have done it, so the tables are read whole, and must have changed only as asked in the views' columns.
+//! - the sink's own tables have had no more rows deleted or updated than the sink has asked for. A trigger may
+//!   update more, or spare some. Then the tables are read whole, and must have changed only as asked in the views' columns.
 
 use std::collections::BTreeMap;
 
@@ -103,7 +103,13 @@ impl Counts {
                  Delete those yourself, or change the foreign key"
             );
         }
-        Ok(grown(true, |it| it.deleted)?.1 > (asked.deleted - asked.spared).max(0)
-            || grown(true, |it| it.updated)?.1 > asked.updated)
+        // A row that is deleted and put back would pass for unchanged, although it has lost the values of the user's columns.
+        let (tables, deleted) = grown(true, |it| it.deleted)?;
+        ensure!(
+            deleted <= asked.deleted,
+            "a foreign key or a trigger would delete or change a row of {tables} that its view still has. \
+             Mend the row that refers to a missing one, or drop the key's action"
+        );
+        Ok(deleted > (asked.deleted - asked.spared).max(0) || grown(true, |it| it.updated)?.1 > asked.updated)
     }
 }
