@@ -154,6 +154,7 @@ def two_gateways_give_out_one_microsecond():
         for loader in [spawn(lambda via=via: load(via)) for via in ["g1", "g1" if CONTROL else "g2"] * 2]:
             loader.join()
         [[kept]] = c.run("SELECT count(*) FROM t")
+        assert sum(confirmed) >= 1000, "nearly all inserts were refused"
         return kept != sum(confirmed), f"the table has {kept} of {sum(confirmed)} confirmed rows"
 
 

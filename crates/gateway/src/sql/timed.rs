@@ -49,7 +49,7 @@ impl Session {
             .hint("For a new row write statement_timestamp(), or commit first. To replace the row, use ON CONFLICT DO UPDATE."))
     }
 
-    /// Fails if a `DELETE` or an `UPDATE` goes by a view over `now()` that is later than the time by which the transaction has copied rows
+    /// Fails if a `DELETE` or an `UPDATE` goes by another time than that by which the transaction has copied rows
     /// of its table. The write has read this epoch.
     pub(super) fn check_copied_in_time(
         &mut self,
@@ -70,16 +70,16 @@ impl Session {
             }
             return Ok(());
         }
-        if !is_by_view {
-            return Ok(());
-        }
         let name = &schema.catalog().tables[&write.table].name;
-        let message =
-            format!("a view over now() has moved on since the time by which the transaction copied rows of \"{name}\"");
+        let message = format!(
+            "a view over now() has a time of its own, so this goes by another than the one by which the transaction copied rows of \"{name}\""
+        );
+        let refusal = |message| Error::from(freshet_sql::Error::new(Condition::NOT_IN_PREREQUISITE_STATE, message));
         let error = match self.transaction.copied.get(&write.table) {
-            Some(ChosenBy::OwnTime) => freshet_sql::Error::new(Condition::NOT_IN_PREREQUISITE_STATE, message).into(),
-            Some(ChosenBy::View(then)) if *then < epoch => Error::conflict(message),
-            Some(ChosenBy::View(_)) | None => return Ok(()),
+            Some(ChosenBy::OwnTime) if is_by_view => refusal(message),
+            Some(ChosenBy::View(then)) if is_by_view && *then < epoch => Error::conflict(message),
+            Some(ChosenBy::View(_)) if !is_by_view && chooses_by_now(&write.plan) => refusal(message),
+            Some(ChosenBy::OwnTime | ChosenBy::View(_)) | None => return Ok(()),
         };
         Err(error.hint("This would change rows uncopied. Use REPEATABLE READ, or only the same condition on now()."))
     }

@@ -89,12 +89,13 @@ impl Registry {
         };
         let mut ids = BTreeSet::new();
         if keys.is_open(table, source) {
-            // Unless the answer can rule the format out, only one of the keys that may be integers is tried.
+            // Unless the answer can rule the format out, few of the keys that may be integers are tried. Real ids are small.
             let may_be_integer =
                 |it: &&&Record| !keys.tests_formats(table, source) && it.key.as_ref().is_some_and(|key| key.len() == 8);
             let likely = records.iter().filter(|it| !may_be_integer(it)).filter_map(of_key);
             ids = BTreeSet::from_iter(likely).into_iter().take(TRIED_IDS_MAX).collect();
-            ids.extend(records.iter().filter(may_be_integer).find_map(of_key));
+            let doubtful = BTreeSet::from_iter(records.iter().filter(may_be_integer).filter_map(of_key));
+            ids.extend(doubtful.into_iter().take(TRIED_IDS_MAX / 4));
         }
         ids.extend(records.iter().filter_map(|record| of_value(record)));
         ids.extend(records.iter().filter(|it| source.spelling.is_some() || it.value.is_none()).filter_map(of_key));
