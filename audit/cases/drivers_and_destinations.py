@@ -341,7 +341,8 @@ def corrected_load_is_refused_after_lost_reply():
         if "Run it again with the same files before you correct any" in said:
             load("oops")
         again = load("1000")
-        return again.returncode != 0, f"the table has {c.run('SELECT count(*) FROM t')} rows: {again.stdout + again.stderr!r:.110}"
+        is_whole = until(lambda: c.run("SELECT count(*), count(DISTINCT id) FROM t") == [[1001, 1001]], 10)
+        return again.returncode != 0 or not is_whole, f"the table has {c.run('SELECT count(*) FROM t')} rows: {again.stdout + again.stderr!r:.110}"
 
 
 if __name__ == "__main__":
