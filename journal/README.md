@@ -767,6 +767,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3380](3380-clients-never-got-a-slow-snapshot.md) Clients never got a slow snapshot
 - [3381](3381-a-relative-path-lost-its-partition.md) A relative path lost its partition
 - [3382](3382-five-faults-in-the-comparison-of-kafka-keys.md) Five faults in the comparison of Kafka keys
+- [3383](3383-a-soft-delete-hid-a-cascade.md) A soft delete hid a cascade
+- [3384](3384-one-now-still-costs-rows-by-a-detour.md) One now() still costs rows by a detour
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
@@ -926,6 +928,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3761](3761-resume-blamed-a-running-view.md) `RESUME` took a running view for stopped
 - [3762](3762-an-older-catalog-saw-a-false-stop.md) An older catalog could see a stop that there was not
 - [3763](3763-a-stranded-view-stayed-stopped.md) A view that was to share a spinner's state could stay stopped
+- [3764](3764-three-faults-beside-forks-that-stand.md) Three faults beside forks that still stand
 - [3800](3800-state-is-collected-by-its-author.md) One stuck replica kept every team's old checkpoints
 - [3801](3801-unfinished-checkpoints-filled-the-reserve.md) Checkpoints that never ended kept the room that a `DROP` needed
 - [3802](3802-a-small-chain-kept-large-checkpoints.md) A small chain kept dozens of large checkpoints
@@ -939,6 +942,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3810](3810-a-resting-kernel-erased-nothing.md) A resting kernel kept the columns of expired rows
 - [3811](3811-a-dead-pool-kept-the-log-for-an-hour.md) A dead pool kept all batches for an hour
 - [3812](3812-an-overtaken-backup-reported-a-loss.md) A backup that another had overtaken said that an object was missing
+- [3813](3813-what-grows-in-a-soak.md) What grows in a soak
 - [3850](3850-a-flood-stopped-a-forked-view.md) A flood stopped a forked view
 - [3851](3851-early-deaths-never-stopped-a-view.md) Early deaths never stopped a view
 - [3852](3852-slow-workers-restarted-a-large-epoch.md) Slow workers restarted a large epoch
@@ -946,6 +950,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3854](3854-views-that-swap-held-their-pool-up.md) Views that swap held their pool up
 - [3855](3855-four-faults-of-the-forks-rations.md) Four faults of the forks' rations
 - [3856](3856-a-twin-that-was-no-cover-counted-as-one.md) A twin that was no cover counted as one
+- [3857](3857-a-fork-starved-beside-other-programs.md) A fork starved beside other programs
 - [3900](3900-a-sink-counts-what-its-foreign-keys-have-done.md) A sink counts what its foreign keys have done
 - [3901](3901-a-change-of-type-altered-a-sinks-rows.md) A change of type altered a sink's rows
 - [3902](3902-a-sink-sends-the-certain-events-of-an-error.md) A sink sends the certain events of an error
@@ -979,3 +984,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3968](3968-a-lone-query-is-no-longer-told-to-retry.md) A lone query is no longer told to try again
 - [3969](3969-the-test-of-overtaken-queries-waited-for-a-lost-order.md) The test of overtaken queries waited for a lost order
 - [3970](3970-twelve-finds-in-the-fixes-of-time-and-cursors.md) Twelve finds in the fixes of time and cursors
+- [3971](3971-the-refusals-of-3970-had-gaps.md) The refusals of 3970 had gaps
