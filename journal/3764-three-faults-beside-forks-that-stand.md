@@ -27,3 +27,9 @@
 `freshet-sim 9 --teams` and `621000377 --stops` each failed at one commit with "the cluster does not recover", and passed at a later one. In both logs the cluster was still advancing.
 The two minutes count from the end of the storm. But these clients go on at random until they have made a merge or a `RESUME`, and meanwhile they start backfills and have workers die.
 Seed 9 began its first merge 6 s before its time was up. A client should take its outstanding step as soon as the storm is over. We did not change that, since a changed test needs an independent review.
+
+## A larger run of seeds
+
+At 5e3effef, nine modes ran 500 seeds from 621000000, and 500 from 1621000000, which have twins. The modes were the plain one, `--pools`, `--runaways`, `--spill`, `--mixed`, `--skew`, `--sql`, `--stops` and `--changes`. None gave a wrong row. `621000377 --stops` and `621000125 --changes` were not healthy in time, and the second was not traced.
+
+`--forks`, `--teams` and `--sinks` ran only 32 seeds each. `620000014 --sinks` failed with "nets epoch 39 in silence". By a reading of the code, the real sink names that gap. That was not confirmed, and the assertion is unchanged.
