@@ -769,6 +769,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3382](3382-five-faults-in-the-comparison-of-kafka-keys.md) Five faults in the comparison of Kafka keys
 - [3383](3383-a-soft-delete-hid-a-cascade.md) A soft delete hid a cascade
 - [3384](3384-one-now-still-costs-rows-by-a-detour.md) One now() still costs rows by a detour
+- [3385](3385-a-refused-replacement-has-two-codes.md) A refused replacement has two codes
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement

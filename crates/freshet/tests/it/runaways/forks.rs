@@ -161,8 +161,13 @@ async fn a_replacement_that_is_forked_off_during_its_backfill_is_not_swapped_in(
     scene.run("INSERT INTO t SELECT 0 FROM generate_series(1, 60000)").await;
     scene.run("ALTER POOL default SET (max_lag = '3 seconds')").await;
     let replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM t a, t b, t c, t d";
-    assert_eq!(scene.ask(replace).await.unwrap_err(), "replacement_failed");
+    // It is stopped if its fork stands still, and is otherwise given up once that is a minute behind.
+    let code = scene.ask(replace).await.unwrap_err();
+    assert!(["replacement_failed", "pool_too_far_behind"].contains(&&*code), "{code}");
     assert_eq!(scene.run("TABLE v").await, json!([[60_000]]));
+    scene.until("its fork is closed", |status| forks(status).next().is_none()).await;
+    scene.run("INSERT INTO t VALUES (0)").await;
+    assert_eq!(scene.run("TABLE v").await, json!([[60_001]]));
 }
 
 /// One batch is work for several times `max_lag`, in a later stage than the one that reads it.
