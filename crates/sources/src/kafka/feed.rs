@@ -14,12 +14,14 @@ use freshet_plan::{KafkaSource, KafkaStart};
 use freshet_protocol::gateway::Sequence;
 use freshet_uplink::Upload;
 use futures::future::{join_all, try_join, try_join_all};
+use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, OnceCell, RwLock};
 use tokio::time::sleep;
 
 use super::avro::Schemas;
 use super::compaction::Absence;
 use super::keys::KeyEvidence;
+use super::missed::Missed;
 use super::position::{Position, Progress};
 use super::reader::Reader;
 use super::registry::Registry;
@@ -41,6 +43,10 @@ const UNUSUAL_KEYS: &str = "spellings";
 const SOURCE_TRUNCATED: &str = "truncated";
 /// The producer whose position stores the [`KeyEvidence`].
 const KEYS: &str = "keys";
+/// The producers whose positions store what is [`Missed`]: the table that it holds for, as [`SOURCE_TRUNCATED`] has it, the
+/// number of its entries, and the columns that are missed everywhere.
+const MISSED: [&str; 3] = ["missed:table", "missed:entries", "missed:everywhere"];
+const MARKS_AT_ONCE: usize = 256;
 /// The producers whose positions store an [`Absence`].
 const ABSENCE: [&str; 2] = ["complete", "doubt"];
 
@@ -55,6 +61,10 @@ pub(super) enum Finding {
     Broken(String),
     /// It can't be read for now, for this reason.
     Unreachable(String),
+}
+
+fn marks_of_entry(at: usize) -> [String; 2] {
+    [format!("missed:{at}:key"), format!("missed:{at}:columns")]
 }
 
 pub(super) fn truncation(offset: u64) -> String {
@@ -145,7 +155,10 @@ impl Feed {
             let absence = Absence::from_marks(marks, self.now_ms());
             let has_truncated_rows = self.patient_mark(SOURCE_TRUNCATED).await == self.table_mark();
             let keys = KeyEvidence::from_mark(self.patient_mark(KEYS).await, self.topic.source.key_format);
-            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, absence, keys).run().await?;
+            let missed = self.missed().await;
+            Reader::new(self.clone(), sequence, has_unusual_keys, has_truncated_rows, absence, keys, missed)
+                .run()
+                .await?;
             self.context.report(Vec::new());
             sequence = self.sequence().await;
             loop {
@@ -155,6 +168,19 @@ impl Feed {
                 }
             }
         }
+    }
+
+    async fn missed(&self) -> Missed {
+        if self.patient_mark(MISSED[0]).await != self.table_mark() {
+            return Missed::default();
+        }
+        let entry = |at| async move {
+            let [key, columns] = marks_of_entry(at);
+            [self.patient_mark(&key).await, self.patient_mark(&columns).await]
+        };
+        let count = self.patient_mark(MISSED[1]).await as usize;
+        let entries = stream::iter(0..count).map(entry).buffered(MARKS_AT_ONCE).collect().await;
+        Missed::new(entries, self.patient_mark(MISSED[2]).await)
     }
 
     /// The cluster's time, in milliseconds since 1970.
@@ -285,6 +311,18 @@ impl Feed {
     /// Has a batch record what the records have shown of the topic's keys.
     pub fn note_keys(&self, upload: &mut Upload, keys: KeyEvidence) {
         upload.batch.marks.push((self.producer(KEYS), keys.to_mark(self.topic.source.key_format)));
+    }
+
+    /// Has a batch record how it changes what the table has missed.
+    pub fn note_missed(&self, upload: &mut Upload, before: &Missed, after: &Missed) {
+        let marks = &mut upload.batch.marks;
+        let [old, new] = [before, after].map(|it| [self.table_mark(), it.entries().len() as u64, it.everywhere]);
+        if old != new {
+            marks.extend(MISSED.map(|name| self.producer(name)).into_iter().zip(new));
+        }
+        for (at, entry) in after.entries().iter().enumerate().filter(|(at, it)| before.entries().get(*at) != Some(it)) {
+            marks.extend(marks_of_entry(at).map(|name| self.producer(name)).into_iter().zip(*entry));
+        }
     }
 
     /// Has a batch record that the table may have keys in unusual spellings.

@@ -188,7 +188,17 @@ impl<'a> Translator<'a> {
         let (table, source) = (self.table, self.source);
         let Some(wanted) = &table.key else { return Ok(()) };
         let Some(mut fields) = object(&line.json) else { return Ok(()) };
-        let given = self.rows.by_column(&fields).unwrap_or_default();
+        let mut given = self.rows.by_column(&fields).unwrap_or_default();
+        // In Protobuf, that is a key which the value leaves out.
+        let is_absent = |at: &usize, (_, json): &mut (&str, &str)| {
+            source.protobuf.is_some() && *json == "null" && wanted.contains(at)
+        };
+        let absent = Vec::from_iter(given.extract_if(.., is_absent).map(|(_, (name, _))| name.to_owned()));
+        if !absent.is_empty() {
+            fields.retain(|name, _| !absent.contains(name));
+            line.json = one_line(&serde_json::to_vec(&fields).map_err(|why| why.to_string())?)?;
+            return self.match_keys(line, operation);
+        }
         let is_missing = |at: &&usize| {
             let is_computed = table.is_generated(**at) || table.constraints.defaults.contains_key(at);
             !given.contains_key(at) && !source.included.contains_key(at) && !is_computed
@@ -279,7 +289,7 @@ impl<'a> Translator<'a> {
 
     /// As [`Self::decoded_key`], with the columns that the table includes from the record.
     fn stored_key(&mut self, record: &Record, json: &[u8], operation: Operation) -> Option<Vec<u8>> {
-        let line = self.include(Line { record, json: json.to_vec(), spelling: None }, 0).ok()?;
+        let line = self.include(Line::new(record, json.to_vec()), 0).ok()?;
         self.decoded_key(&line.json, operation)
     }
 
@@ -409,7 +419,7 @@ impl<'a> Translator<'a> {
     }
 
     /// A line's key, as bytes that are equal if the table takes the keys for one.
-    fn decoded_key(&self, json: &[u8], operation: Operation) -> Option<Vec<u8>> {
+    pub(super) fn decoded_key(&self, json: &[u8], operation: Operation) -> Option<Vec<u8>> {
         let columns = decode(Format::Ndjson, json, self.table, operation).ok()?.pop()?;
         encode_keys(self.table, &columns).iter().next().map(<[u8]>::to_vec)
     }

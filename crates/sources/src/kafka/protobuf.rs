@@ -134,7 +134,7 @@ impl Schema {
         let message =
             DynamicMessage::decode(descriptor, bytes).map_err(|why| format!("it is not valid Protobuf: {why}"))?;
         let mut json = Vec::new();
-        write_fields(&message, &mut json)?;
+        write_fields(&message, purpose.is_some_and(|it| !it.is_key), &mut json)?;
         purpose.map_or(Ok(()), |purpose| check_times(&message, purpose)).map(|()| json)
     }
 
@@ -223,10 +223,15 @@ fn write_member(name: &str, value: &Proto, kind: &Kind, out: &mut Vec<u8>) -> Wr
     write(value, kind, out)
 }
 
-fn write_fields(message: &DynamicMessage, out: &mut Vec<u8>) -> Written {
+/// A row has `null` for each absent field, and any other message leaves it out.
+fn write_fields(message: &DynamicMessage, is_row: bool, out: &mut Vec<u8>) -> Written {
     let descriptor = message.descriptor();
-    let present = descriptor.fields().filter(|field| !field.supports_presence() || message.has_field(field));
-    write_all(*b"{}", present, out, |field, out| {
+    let is_present = |field: &FieldDescriptor| !field.supports_presence() || message.has_field(field);
+    write_all(*b"{}", descriptor.fields().filter(|field| is_row || is_present(field)), out, |field, out| {
+        if !is_present(&field) {
+            out.extend(format!("\"{}\":null", field.name()).bytes());
+            return Ok(());
+        }
         write_member(field.name(), &message.get_field(&field), &field.kind(), out)
     })
 }
@@ -247,7 +252,7 @@ fn write_message(message: &DynamicMessage, out: &mut Vec<u8>) -> Written {
             return write_present(message, &only, out);
         }
         _ if let Some(only) = wrapped(&descriptor) => return write_present(message, &only, out),
-        _ => return write_fields(message, out),
+        _ => return write_fields(message, false, out),
     };
     write_value(&value, ty, out);
     Ok(())

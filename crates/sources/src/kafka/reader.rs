@@ -1,6 +1,6 @@
 //! Turns a topic's records into batches, until another gateway seals one first.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -24,10 +24,11 @@ use super::compaction::Absence;
 use super::debezium::TRUNCATED;
 use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
 use super::keys::{KeyEvidence, UNTOLD};
+use super::missed::Missed;
 use super::position::Progress;
 use super::records::{Stretch, chunks, event_times};
 use super::rejections::{Rejected, RejectionLog};
-use super::stored::{self, Conflicts, KeyWrite};
+use super::stored::{self, Conflicts, KeyWrite, Stored};
 
 /// How long the reader waits for records, and so how long the result of a survey may go unnoticed.
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
@@ -76,6 +77,8 @@ pub(super) struct Reader {
     has_unusual_keys: bool,
     /// What the records that were decoded have shown of the topic's keys.
     evidence: KeyEvidence,
+    /// As the last sealed batch has left it.
+    missed: Missed,
     /// Whether the table waits to be told what a key means.
     has_untold_key: bool,
     /// Whether the table keeps rows that its source has truncated.
@@ -104,6 +107,7 @@ impl Reader {
         has_truncated_rows: bool,
         absence: Absence,
         evidence: KeyEvidence,
+        missed: Missed,
     ) -> Reader {
         let buffer_bytes = feed.topic.buffer_bytes(&feed.context);
         Reader {
@@ -115,6 +119,7 @@ impl Reader {
             records_max: BATCH_RECORDS_MAX,
             has_unusual_keys,
             evidence,
+            missed,
             has_untold_key: false,
             has_truncated_rows,
             unread: BTreeMap::new(),
@@ -237,11 +242,11 @@ impl Reader {
             self.feed.topic.table.key.is_some() && !cut.is_empty() && self.buffer.is_finished_by(&cut);
         let mut sealed = Rejected::default();
         if !cut.is_empty()
-            && let Some((upload, rejected)) = self.pack(&cut).await?
+            && let Some((upload, rejected, missed)) = self.pack(&cut).await?
             && self.seal(upload).await?
         {
             self.buffer.advance(&cut);
-            sealed = rejected;
+            (sealed, self.missed) = (rejected, missed);
         }
         if let Some(line) = self.rejections.add(sealed, Instant::now()) {
             tracing::warn!("{line}");
@@ -349,9 +354,9 @@ impl Reader {
 
     /// Makes the batch of a cut, with its rows and its bad records. If that grows to twice the size of the buffer, it is
     /// given up, and the next cut is smaller.
-    async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<(Upload, Rejected)>, String> {
+    async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<(Upload, Rejected, Missed)>, String> {
         // A row says what the keys of all partitions mean, so the cut is read again until it has nothing new to tell.
-        let Encoded { mut writes, mut keys, mut rejected, has_truncation, has_untold_key, .. } = loop {
+        let Encoded { mut writes, keys, mut rejected, has_truncation, has_untold_key, .. } = loop {
             let Some(encoded) = self.encode(cut, Arc::default()).await? else { return Ok(None) };
             if std::mem::replace(&mut self.evidence, encoded.evidence) == encoded.evidence {
                 break encoded;
@@ -364,22 +369,24 @@ impl Reader {
             return Ok(None);
         }
         self.has_unusual_keys |= keys.iter().any(KeyWrite::is_unusual);
-        let keeps_values = keys.iter().any(|write| write.kept() != 0);
+        let keeps_values = keys.iter().any(|write| !write.is_refused && write.kept() != 0);
         let hashes = || BTreeSet::from_iter(keys.iter().map(|write| hash_key(&write.key)));
         let written = keeps_values.then(|| Keys::Hashes(hashes().into_iter().collect()));
         let lock = match written.clone().filter(|_| self.refusal.is_some()) {
             Some(keys) => Some(stored::lock(&self.feed.context.gateway, &self.feed.topic, keys).await),
             None => None,
         };
-        let mut read_at = None;
-        if !self.has_unusual_keys {
-            let updated: HashSet<_> = keys.iter().filter(|it| it.kept() != 0).map(|it| it.key.clone()).collect();
-            keys.retain(|write| updated.contains(&write.key));
+        let refused = keys.iter().filter(|write| write.is_refused).count();
+        let is_crowded = self.feed.topic.source.spelling.is_some() && self.missed.is_crowded_by(refused);
+        let needs_row =
+            |it: &&KeyWrite| if it.is_refused { is_crowded } else { self.has_unusual_keys || it.kept() != 0 };
+        let mut rows = Stored::from_iter(keys.iter().filter(needs_row).map(|write| (write.key.clone(), (None, 0))));
+        let (mut read_at, mut missed) = (None, self.missed.clone());
+        if !rows.is_empty() {
+            read_at = Some(stored::read(&self.feed.context.gateway, &self.feed.topic, &mut rows).await?);
         }
-        if !keys.is_empty() {
-            let (stored, epoch) = stored::stored(&self.feed.context.gateway, &self.feed.topic, &keys).await?;
-            read_at = Some(epoch);
-            let conflicts = stored::conflicts(&self.feed.topic.table, keys, stored);
+        if !rows.is_empty() || refused > 0 || missed.has_rows() {
+            let conflicts = stored::conflicts(&self.feed.topic.table, keys, rows, &mut missed);
             if !conflicts.is_empty() {
                 drop(writes);
                 let Some(others) = self.encode(cut, conflicts.into()).await? else { return Ok(None) };
@@ -403,8 +410,9 @@ impl Reader {
             upload.batch.keys = vec![WrittenKeys { table: self.feed.topic.id, keys, is_checked: true }];
             upload.batch.read = Some(Read { epoch, expires: None, lock });
         }
+        self.feed.note_missed(&mut upload, &self.missed, &missed);
         upload.writes = writes;
-        Ok(Some((upload, rejected)))
+        Ok(Some((upload, rejected, missed)))
     }
 
     /// What a cut becomes, in the order of its partitions. `None` if that is too large.

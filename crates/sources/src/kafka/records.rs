@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, UInt32Array};
-use arrow::compute::take_arrays;
+use arrow::compute::{interleave, take_arrays};
 use arrow::datatypes::TimestampMicrosecondType;
 use foldhash::HashMap;
 use freshet_formats::{Format, RowError, decode_each};
@@ -15,6 +15,7 @@ use freshet_kafka::Record;
 use freshet_plan::{Envelope, KafkaSource, Table, Value};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
+use freshet_rows::Batch;
 
 use super::avro::Schemas;
 use super::debezium::TRUNCATED;
@@ -40,7 +41,7 @@ pub(super) struct Chunk<'a> {
     pub runs: Vec<Run>,
     /// A row of the dead-letter table for each record that can't be decoded.
     pub errors: Vec<Vec<Value>>,
-    /// The runs' rows once more, if the table has a key.
+    /// The runs' rows once more, and those that the errors were meant for, if the table has a key.
     pub keys: Vec<KeyWrite>,
     /// With that of all earlier records.
     pub evidence: KeyEvidence,
@@ -157,6 +158,7 @@ fn first_chunk<'a>(
                 spelling: line.spelling,
                 operation: *operation,
                 present: present(table, columns, row),
+                is_refused: false,
             });
         }
     }
@@ -168,6 +170,9 @@ fn first_chunk<'a>(
         let before = before.filter(|it| it.value.is_some() && it.key == record.key && it.offset + 1 == record.offset);
         !before.is_some_and(|before| matches!(translator.line(before), Ok((Operation::Delete, _)) | Err(_)))
     });
+    for (record, _) in refused.iter().filter(|_| table.key.is_some()) {
+        keys.extend(translator.refused_write(record, partition));
+    }
     let has_untold_key = refused.iter().any(|(_, why)| why.ends_with(UNTOLD));
     let errors = refused.into_iter().map(|(record, why)| error_row(partition, record, why)).collect();
     Chunk {
@@ -211,12 +216,26 @@ impl<'a> Group<'a> {
         });
         let mut lines = self.lines.into_iter();
         let mut groups = Vec::new();
-        for columns in pieces {
-            let lines = lines.by_ref().take(columns[0].len()).collect();
+        for mut columns in pieces {
+            let lines = Vec::from_iter(lines.by_ref().take(columns[0].len()));
+            put_null_documents(table, &lines, &mut columns);
             groups.push(Group { operation: self.operation, lines, columns });
         }
         assert_eq!(lines.len(), 0, "each line is one row");
         groups
+    }
+}
+
+fn put_null_documents(table: &Table, lines: &[Line], columns: &mut [ArrayRef]) {
+    for column in BTreeSet::from_iter(lines.iter().flat_map(|line| &line.null_documents).map(|(at, _)| *at)) {
+        let (mut documents, mut picks) = (Vec::new(), Vec::new());
+        for (row, line) in lines.iter().enumerate() {
+            let own = line.null_documents.iter().find(|(at, _)| *at == column);
+            picks.push(if own.is_some() { (1, documents.len()) } else { (0, row) });
+            documents.extend(own.map(|(_, document)| (vec![document.clone()], 1)));
+        }
+        let documents = Batch::from_values(&[table.columns[column].ty], &documents).columns;
+        columns[column] = interleave(&[&columns[column], &documents[0]], &picks).expect("they have one type");
     }
 }
 
@@ -266,7 +285,6 @@ fn error_row(partition: i32, record: &Record, error: String) -> Vec<Value> {
 #[cfg(test)]
 mod tests {
     use freshet_plan::{Catalog, TableSource};
-    use freshet_rows::Batch;
 
     use super::super::avro::{SchemaId, WriterSchema};
     use super::super::stored;
@@ -382,11 +400,13 @@ mod tests {
         assert!(errors.is_empty() && keys.iter().all(|write| write.key == keys[0].key), "{ty}: {errors:?}");
         let is_checked = keys.iter().any(KeyWrite::is_unusual);
         let conflicts = if is_checked {
-            stored::conflicts(&catalog.tables[id], keys, Default::default())
+            let rows = [(keys[0].key.clone(), (None, 0))].into();
+            stored::conflicts(&catalog.tables[id], keys, rows, &mut Default::default())
         } else {
             Conflicts::new()
         };
-        let Chunk { keys, errors, .. } = decode(&conflicts);
+        let Chunk { mut keys, errors, .. } = decode(&conflicts);
+        keys.retain(|write| !write.is_refused);
         assert_eq!((keys[0].record, keys.len() + errors.len()), ((0, 0), events.len()));
         keys.len() - 1
     }

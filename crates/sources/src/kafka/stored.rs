@@ -18,6 +18,7 @@ use freshet_uplink::Unread;
 use futures::{StreamExt, stream};
 
 use super::Topic;
+use super::missed::Missed;
 use super::spelling::{CONFLICT, Spelling, USUAL};
 
 /// For the epoch, for a lookup, and for each round of pages.
@@ -28,6 +29,10 @@ const LOOKUPS_AT_ONCE: usize = 1024;
 
 const NO_VALUE: &str = "a large value is unavailable, and the table does not have it from an earlier record; have the \
     connector take a new snapshot, or set the source table's REPLICA IDENTITY to FULL";
+const OUTDATED: &str = "a large value is unavailable, and an earlier record that may have changed it was refused; have the \
+    connector take a new snapshot of the row, or set the source table's REPLICA IDENTITY to FULL";
+const ALL_OUTDATED: &str = "a large value is unavailable, and too many rows have had records refused to tell whether one \
+    changed it; TRUNCATE the table and have the connector take a new snapshot, or set the source table's REPLICA IDENTITY to FULL";
 
 /// One record's write to a key.
 pub(super) struct KeyWrite {
@@ -39,6 +44,8 @@ pub(super) struct KeyWrite {
     pub operation: Operation,
     /// The [`present`] values of its row.
     pub present: u64,
+    /// Whether the record can't be decoded, so that its row misses this write.
+    pub is_refused: bool,
 }
 
 impl KeyWrite {
@@ -66,35 +73,45 @@ pub(super) type Stored = HashMap<Vec<u8>, (Spelling, u64)>;
 /// Why records must be refused, by their partitions and offsets.
 pub(super) type Conflicts = BTreeMap<(i32, u64), &'static str>;
 
-/// The records that would replace or delete a row of another spelling, or keep a value that the table lacks.
-pub(super) fn conflicts(table: &Table, mut writes: Vec<KeyWrite>, mut rows: Stored) -> Conflicts {
-    let named: u64 = table.live_columns().filter_map(|(at, _)| 1u64.checked_shl(at as u32)).sum();
+/// The records that would replace or delete a row of another spelling, or keep a value that the table lacks or has `missed`
+/// a change of. It brings that up to date. `rows` needs only the keys that can have such a conflict.
+pub(super) fn conflicts(table: &Table, mut writes: Vec<KeyWrite>, mut rows: Stored, missed: &mut Missed) -> Conflicts {
+    let values = table.live_columns().filter(|(at, _)| !table.key.iter().flatten().any(|key| key == at));
+    let named: u64 = values.filter_map(|(at, _)| 1u64.checked_shl(at as u32)).sum();
     writes.sort_unstable_by_key(|write| write.record);
     let mut refused = Conflicts::new();
     for write in writes {
-        let (kept, KeyWrite { record, key, spelling, operation, present }) = (write.kept() & named, write);
-        let row = rows.entry(key).or_default();
-        if row.0.zip(spelling).is_some_and(|(stored, new)| stored != new) {
-            refused.insert(record, CONFLICT);
-        } else if kept & !row.1 != 0 {
-            refused.insert(record, NO_VALUE);
-        } else {
+        let (kept, KeyWrite { record, key, spelling, operation, present, is_refused }) = (write.kept() & named, write);
+        let mut unread = (None, u64::MAX);
+        let row = rows.get_mut(&key).unwrap_or(&mut unread);
+        let conflict = match kept {
+            _ if is_refused => None,
+            _ if row.0.zip(spelling).is_some_and(|(stored, new)| stored != new) => Some(CONFLICT),
+            0 => None,
+            _ if kept & !row.1 != 0 => Some(NO_VALUE),
+            _ if kept & missed.everywhere != 0 => Some(ALL_OUTDATED),
+            _ => (kept & missed.columns(&key) != 0).then_some(OUTDATED),
+        };
+        refused.extend(conflict.map(|why| (record, why)));
+        if !is_refused && conflict.is_none() {
             *row = if operation == Operation::Delete { (None, 0) } else { (spelling, present | kept) };
+            missed.clear(&key);
+        } else if let changed @ 1.. = named & row.1 & !kept {
+            missed.add(&key, changed);
         }
     }
     refused
 }
 
-/// Reads the rows that these writes are to, as all sealed batches have left them.
+/// Fills in the rows of these keys, as all sealed batches have left them.
 ///
 /// Different keys may be read at different epochs. If another batch of the topic comes in between, the log refuses the
 /// one that these writes are for. None is read before the epoch that this returns.
-pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]) -> Result<(Stored, Epoch), String> {
+pub(super) async fn read(gateway: &Gateway, topic: &Topic, rows: &mut Stored) -> Result<Epoch, String> {
     gateway.uplink.sync().await.map_err(|_| "no coordinator answers")?;
     let first = gateway.uplink.cluster().sealed_epoch().unwrap_or_default();
     let mut least = first;
-    let mut rows: Stored = writes.iter().map(|write| (write.key.clone(), (None, 0))).collect();
-    let mut unread = lookups(&topic.table, &rows);
+    let mut unread = lookups(&topic.table, rows);
     let (source, reader) = (Source::Table(topic.id), RowReader::new(topic));
     while !unread.is_empty() {
         let version = gateway
@@ -118,7 +135,7 @@ pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]
         let mut answers = stream::iter(std::mem::take(&mut unread)).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
         while let Some((answer, lookup)) = answers.next().await {
             match answer? {
-                Some(Ok(found)) => reader.note(found.rows.as_bytes(), &mut rows),
+                Some(Ok(found)) => reader.note(found.rows.as_bytes(), rows),
                 Some(Err(why)) => unread.push(check_too_old(why).map(|()| lookup)?),
                 // The key's type can't be looked up, or its rows are too large.
                 None => {
@@ -127,12 +144,12 @@ pub(super) async fn stored(gateway: &Gateway, topic: &Topic, writes: &[KeyWrite]
                 }
             }
         }
-        if needs_scan && scan(gateway, (source, &route[0]), at.epoch, |page| reader.note(page, &mut rows)).await? {
+        if needs_scan && scan(gateway, (source, &route[0]), at.epoch, |page| reader.note(page, rows)).await? {
             break;
         }
         least = at.epoch.next();
     }
-    Ok((rows, first))
+    Ok(first)
 }
 
 /// Keeps other writers from these keys until the next batch is judged, or for [`LOCK_TIME_MAX`]. No outcome depends on that.

@@ -15,6 +15,7 @@ use super::debezium::{self, Hints};
 use super::fields::{Matcher, object};
 use super::keys::KeyEvidence;
 use super::spelling::Spelling;
+use super::stored::KeyWrite;
 use super::{included, protobuf};
 
 pub(super) struct Line<'a> {
@@ -22,6 +23,16 @@ pub(super) struct Line<'a> {
     /// One line of NDJSON, which is never blank.
     pub json: Vec<u8>,
     pub spelling: Spelling,
+    pub null_documents: NullDocuments,
+}
+
+/// The columns whose value is the document `null`, with that value. NDJSON would read it as NULL, so the line has another.
+pub(super) type NullDocuments = Vec<(usize, freshet_plan::Value)>;
+
+impl<'a> Line<'a> {
+    pub fn new(record: &'a Record, json: Vec<u8>) -> Self {
+        Line { record, json, spelling: None, null_documents: Vec::new() }
+    }
 }
 
 /// A record's key or value as JSON, with the hints of its Avro schema.
@@ -87,7 +98,8 @@ impl<'a> Translator<'a> {
         };
         let plain = if record.value.is_some() { Operation::Insert } else { Operation::Delete };
         let operation = change.as_ref().map_or(plain, |change| change.operation);
-        let mut line = Line { record, json, spelling: None };
+        let mut line = Line::new(record, json);
+        line.null_documents.extend(change.iter().flat_map(|change| change.null_documents.clone()));
         if record.value.is_some() {
             self.match_keys(&mut line, operation)?;
         }
@@ -96,6 +108,19 @@ impl<'a> Translator<'a> {
             line.spelling = self.debezium.spelling(&change, &key.unwrap_or_default())?;
         }
         Ok((operation, line))
+    }
+
+    /// What a record that can't be applied would have written, if its value or its key still tells the row.
+    pub fn refused_write(&mut self, record: &Record, partition: i32) -> Option<KeyWrite> {
+        let value = record.value.as_ref().and_then(|value| self.value(value).ok());
+        let (own, kept) = value.and_then(|(json, hints)| self.debezium.key_and_kept(&json, hints)).unwrap_or_default();
+        let of_record = record.key.as_ref().and_then(|bytes| Some(self.deleted_key(bytes).ok()?.json));
+        let key = own.into_iter().chain(of_record).find_map(|json| {
+            let line = self.include(Line::new(record, one_line(&json).ok()?), partition).ok()?;
+            self.decoded_key(&line.json, Operation::Delete)
+        })?;
+        let (record, operation) = ((partition, record.offset), Operation::Update { kept });
+        Some(KeyWrite { record, key, spelling: None, operation, present: 0, is_refused: true })
     }
 
     /// Gives a row the columns that the table includes, in place of any fields that it has for them.

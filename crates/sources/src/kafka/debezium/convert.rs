@@ -64,6 +64,9 @@ impl Destination<'_> {
             Some((value, ty)) => write_value(&value, ty, out),
             None => out.extend(json.bytes()),
         }
+        if out[start..].trim_ascii() == b"null" {
+            return Err("the document null can't be told from NULL in an array, in a key, or beside a CHECK or a generated column; declare the column as TEXT".to_owned());
+        }
         self.check(str::from_utf8(&out[start..]).expect("JSON is UTF-8"))
     }
 
@@ -244,7 +247,8 @@ impl Destination<'_> {
                 places > scale.into() || json.contains(['e', 'E'])
             }
             (Type::Date, _) => json.contains(':'),
-            (_, declared) => matches!(declared, Some(Declared::Places(..6))),
+            (_, Some(Declared::Varchar(Some(_)))) => string(json).is_some_and(|text| text.ends_with(' ')),
+            (_, declared) => matches!(declared, Some(Declared::Places(..6) | Declared::Name)),
         };
         let clock = json.split_once(':').filter(|_| has_no_zone);
         let offset = clock.and_then(|(_, rest)| rest.split_once(['+', '-']));

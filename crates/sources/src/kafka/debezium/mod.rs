@@ -16,7 +16,7 @@ mod unit;
 use std::sync::{Arc, LazyLock};
 
 use freshet_formats::{FieldNames, check_nested_json};
-use freshet_plan::{Column, Declared, Envelope, KafkaSource, Table, Type};
+use freshet_plan::{Column, Declared, Envelope, KafkaSource, Table, Type, Value};
 use freshet_protocol::work::Operation;
 use memchr::memmem::Finder;
 use serde::Deserialize;
@@ -30,6 +30,7 @@ use self::unavailable::is_unavailable;
 use self::unit::Connector;
 use super::fields::{Fields, Matcher, object};
 use super::spelling::{self, Spelling, USUAL};
+use super::translate::NullDocuments;
 use crate::postgres::values;
 
 /// Why the event of a truncation is refused. It is in one partition, and has no order among the records of the others.
@@ -47,6 +48,7 @@ pub(super) struct Change {
     pub operation: Operation,
     /// A JSON object that Freshet reads.
     pub row: Vec<u8>,
+    pub null_documents: NullDocuments,
     /// Whether it is from a record's key that is only a value, and names no column.
     pub is_bare_key: bool,
     spelling: Spelling,
@@ -120,6 +122,23 @@ impl<'a> Reader<'a> {
         is_flattened.then(|| self.flattened(&row)).transpose()
     }
 
+    /// Reads no more of a value than its row's key, if it can, and the bits of the columns that it leaves as they are.
+    pub fn key_and_kept(&mut self, json: &[u8], hints: Option<&Arc<Hints>>) -> Option<(Option<Vec<u8>>, u64)> {
+        let Payload { fields, hints, .. } = self.payload(json, hints, false);
+        let (fields, hints) = (fields?, hints.unwrap_or_default());
+        let (connector, encodings, row) = if self.source.envelope == Envelope::Debezium {
+            let row = ["after", "before"].iter().find_map(|name| object(fields.get(*name)?.get().as_bytes()))?;
+            (connector_of_event(&fields), &hints.row, row)
+        } else {
+            (connector_of_row(&fields), &hints.fields, fields)
+        };
+        let is_kept =
+            |(name, json): (&str, &str)| is_unavailable(json, encodings.get(name).unwrap_or(&Encoding::Unknown));
+        let kept = self.rows.by_column(&row).unwrap_or_default().into_iter().filter(|(_, field)| is_kept(*field));
+        let kept = kept.filter_map(|(at, _)| 1u64.checked_shl(at as u32)).sum();
+        Some((self.row(&row, encodings, connector, true).ok().map(|key| key.row), kept))
+    }
+
     /// Reads a record's key as a delete. It is an object, or the value of the only key column. `None` if it is plain JSON.
     pub fn key(&mut self, json: &[u8], hints: Option<&Arc<Hints>>) -> Result<Option<Change>, String> {
         let key = self.payload(json, hints, true);
@@ -141,7 +160,14 @@ impl<'a> Reader<'a> {
         let is_bare_key = key.fields.is_none();
         if is_plain {
             let row = serde_json::to_vec(fields).expect("it was JSON");
-            return Ok(Some(Change { operation: Operation::Delete, row, is_bare_key, spelling: None, doubt: None }));
+            return Ok(Some(Change {
+                operation: Operation::Delete,
+                row,
+                null_documents: Vec::new(),
+                is_bare_key,
+                spelling: None,
+                doubt: None,
+            }));
         }
         Ok(Some(Change { is_bare_key, ..self.row(fields, encodings, Connector::Any, true)? }))
     }
@@ -196,18 +222,13 @@ impl<'a> Reader<'a> {
     }
 
     fn event(&mut self, event: &Payload) -> Result<Change, String> {
-        #[derive(Deserialize)]
-        struct Source<'a> {
-            connector: &'a str,
-        }
         let (fields, none) = (event.fields()?, Encodings::new());
         let encodings = event.hints.as_ref().map_or(&none, |hints| &hints.row);
         let part = |name: &str| {
             let row = fields.get(name).and_then(|part| object(part.get().as_bytes()));
             row.ok_or_else(|| format!("the event has no row in \"{name}\""))
         };
-        let source = fields.get("source").and_then(|source| serde_json::from_str::<Source>(source.get()).ok());
-        let connector = source.map_or(Connector::Unnamed, |source| Connector::named(source.connector));
+        let connector = connector_of_event(fields);
         match fields.get("op").map(|op| op.get()) {
             Some(r#""d""#) => self.row(&part("before")?, encodings, connector, true),
             Some(r#""u""#) => {
@@ -245,8 +266,7 @@ impl<'a> Reader<'a> {
             }
             Some(_) => return Err(format!("its {DELETED} is neither true nor false")),
         };
-        let named = ["__connector", "__source_connector"].iter().find_map(|name| string(fields.get(*name)?.get()));
-        let connector = named.map_or(Connector::Unnamed, |name| Connector::named(&name));
+        let connector = connector_of_row(fields);
         self.row(fields, row.hints.as_ref().map_or(&none, |hints| &hints.fields), connector, is_delete)
     }
 
@@ -272,6 +292,8 @@ impl<'a> Reader<'a> {
             }
         }
         let (mut out, mut kept, mut spelling, mut doubt) = (vec![b'{'], 0, None, None);
+        let mut null_documents = NullDocuments::new();
+        let has_formulas = !(table.constraints.checks.is_empty() && table.constraints.generated.is_empty());
         for (&index, &(name, json)) in &by_column {
             let (column, declared) = (&table.columns[index], table.declared.get(&index));
             let is_key = table.key.as_ref().is_some_and(|key| key.contains(&index));
@@ -286,6 +308,11 @@ impl<'a> Reader<'a> {
             }
             serde_json::to_writer(&mut out, &column.name).expect("a vector can grow");
             out.push(b':');
+            if let Some(document) = null_document(json, column.ty, encoding).filter(|_| !is_key && !has_formulas) {
+                null_documents.push((index, document));
+                out.extend(b"false");
+                continue;
+            }
             let (timestamp_unit, binary) = (table.timestamp_unit, self.source.binary);
             let destination = Destination { ty: column.ty, declared, is_key, timestamp_unit, binary, connector };
             destination.write(json, encoding, &mut out).map_err(in_column)?;
@@ -306,7 +333,7 @@ impl<'a> Reader<'a> {
             0 => Operation::Insert,
             _ => Operation::Update { kept },
         };
-        Ok(Change { operation, row: out, is_bare_key: false, spelling, doubt })
+        Ok(Change { operation, row: out, null_documents, is_bare_key: false, spelling, doubt })
     }
 
     /// The bits of [`Operation::Update`] that leave this column as it is.
@@ -321,6 +348,26 @@ impl<'a> Reader<'a> {
         }
         Ok(1 << column | 1 << spaces)
     }
+}
+
+fn null_document(json: &str, ty: Type, encoding: &Encoding) -> Option<Value> {
+    let is_document = matches!((ty, encoding), (Type::Json | Type::Jsonb, Encoding::Unknown | Encoding::Text));
+    let text = is_document.then(|| string(json))?.filter(|text| text.trim_ascii() == "null")?;
+    freshet_scalar::parse(&text, ty).ok()
+}
+
+fn connector_of_event(event: &Fields) -> Connector {
+    #[derive(Deserialize)]
+    struct Source<'a> {
+        connector: &'a str,
+    }
+    let source = event.get("source").and_then(|source| serde_json::from_str::<Source>(source.get()).ok());
+    source.map_or(Connector::Unnamed, |source| Connector::named(source.connector))
+}
+
+fn connector_of_row(flattened: &Fields) -> Connector {
+    let named = ["__connector", "__source_connector"].iter().find_map(|name| string(flattened.get(*name)?.get()));
+    named.map_or(Connector::Unnamed, |name| Connector::named(&name))
 }
 
 /// Fails if the column would round or cut this value, which is a decimal or a time as Freshet reads it, or an array of them.
