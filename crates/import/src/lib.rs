@@ -20,6 +20,7 @@ mod repeats;
 mod rewrite;
 #[cfg(test)]
 mod samples;
+mod slots;
 mod topics;
 mod tree;
 mod upgrade;
