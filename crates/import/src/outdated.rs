@@ -13,8 +13,11 @@ use crate::tree::Tree;
 pub fn note(catalog: &mut Catalog) {
     let plans = catalog.views.iter().filter_map(|(id, view)| Some((*id, view.materialized.as_ref()?.plan.clone())));
     for (id, plan) in Vec::from_iter(plans) {
+        let (anew, meets_correction) = freshet_sql::plan_anew(catalog, id);
+        // Of a call on constants only the result is left in a plan, or only a choice that depended on it.
+        let is_misfolded = meets_correction && anew.as_ref() != Some(&*plan);
         let differs = |anew: Plan| has_stray_zone(&plan, &anew) || has_other_constant(&plan, &anew);
-        if has_faulty_operator(catalog, &plan) || freshet_sql::plan_anew(catalog, id).is_some_and(differs) {
+        if is_misfolded || has_faulty_operator(catalog, &plan) || anew.is_some_and(differs) {
             catalog.outdated.insert(catalog.origin(id));
         }
     }
@@ -91,8 +94,8 @@ fn has_stray_zone(plan: &Plan, anew: &Plan) -> bool {
     own[..2] != [0, 0] && zoned(anew) != own
 }
 
-/// Whether its query would get another text or time in the place of one that it has. A corrected function was then called
-/// on constants, and only its result is left in the plan.
+/// Whether its query would get another text or time in the place of one that it has, as it does if a call on
+/// constants is typed otherwise today.
 fn has_other_constant(plan: &Plan, anew: &Plan) -> bool {
     let constants = |plan: &Plan| {
         let is_wanted = |expr: &Expr| {
@@ -174,6 +177,11 @@ mod tests {
         assert!(is_outdated(&difference, &sum) && !is_outdated(&sum, &sum));
         let folded = "SELECT n, to_char(100, 'FM999.') AS tag FROM t";
         assert!(is_outdated(folded, "SELECT n, '100.' AS tag FROM t") && !is_outdated(folded, folded));
+        for (template, earlier) in [("SELECT n + # AS m FROM t", "4"), ("SELECT n FROM t WHERE # = 4", "4")] {
+            let query = template.replace('#', "length(to_char(100, 'FM999.'))");
+            assert!(is_outdated(&query, &template.replace('#', earlier)) && !is_outdated(&query, &query), "{query}");
+        }
+        assert!(!is_outdated("SELECT n + length(to_char(100, 'FM999')) AS m FROM t", "SELECT 3 + n + 0 AS m FROM t"));
         let corrected =
             "SELECT to_char(n, 'FM9.') AS a, to_char(at, 'YYYY') AS b, to_timestamp(n), n::text::date FROM t";
         assert!(!is_outdated(corrected, corrected));

@@ -21,7 +21,8 @@ mod typing;
 pub use self::stages::{Stages, can_overflow};
 pub use big_decimal::{BigDecimal, too_many_digits};
 pub use builtins::{
-    Zone, as_name, fitted, fitted_text, function_names, greatest_fall, least_from, original, unpadded, with_places,
+    Zone, as_name, fitted, fitted_text, function_names, greatest_fall, least_from, meets_correction, original,
+    unpadded, with_places,
 };
 pub use decimal::Decimal;
 pub use error::{Code, Error, Result};

@@ -5,7 +5,9 @@
 //! that could not occur then. A correction is a new function, whose name ends in [`REVISED`]. Typing always chooses it, so
 //! only the plans of earlier releases call the original.
 
-use freshet_plan::{Expr, ExprKind, Function};
+use std::cell::Cell;
+
+use freshet_plan::{Expr, ExprKind, Function, Value};
 
 use super::datetime::{difference, from_epoch};
 use super::number_template::Template;
@@ -64,9 +66,31 @@ pub fn original(function: &Function) -> Function {
     }
 }
 
+thread_local! {
+    /// What [`meets_correction`] has found so far, while it runs. Any rule of typing or planning may compute a constant.
+    static HAS_MET_CORRECTION: Cell<Option<bool>> = const { Cell::new(None) };
+}
+
+/// Runs `work`, and tells whether it has computed a constant to which the original functions give another value.
+pub fn meets_correction<T>(work: impl FnOnce() -> T) -> (T, bool) {
+    HAS_MET_CORRECTION.set(Some(false));
+    (work(), HAS_MET_CORRECTION.take() == Some(true))
+}
+
+pub(crate) fn note_constant(expr: &Expr, value: &crate::Result<Value>) {
+    fn unrevised(expr: &Expr) -> Expr {
+        let ExprKind::Call(function, args) = &expr.kind else { return expr.clone() };
+        Expr::call(original(function), args.iter().map(unrevised).collect(), expr.ty)
+    }
+    if let Some(has_met) = HAS_MET_CORRECTION.take() {
+        let earlier = Some(unrevised(expr)).filter(|it| it != expr).and_then(|it| crate::constant(&it).ok());
+        HAS_MET_CORRECTION.set(Some(has_met || earlier.is_some_and(|it| value.as_ref().ok() != Some(&it))));
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use freshet_plan::{Element, Type, Value};
+    use freshet_plan::{Element, Type};
 
     use super::*;
     use crate::{can_fail, constant, print};

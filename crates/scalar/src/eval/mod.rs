@@ -68,7 +68,9 @@ impl Program {
 /// The value of an expression that reads no column.
 pub fn constant(expr: &Expr) -> Result<Value> {
     let mut result = Node::new(expr).evaluate_in_pieces(expr, &[], 1);
-    result.failures.pop().map_or_else(|| Ok(value_at(&result.array, 0)), |failure| Err(failure.error))
+    let value = result.failures.pop().map_or_else(|| Ok(value_at(&result.array, 0)), |failure| Err(failure.error));
+    crate::builtins::note_constant(expr, &value);
+    value
 }
 
 struct Node {

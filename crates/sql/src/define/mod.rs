@@ -93,9 +93,11 @@ pub struct Definer<'a> {
     written_queries: BTreeMap<String, String>,
 }
 
-/// The plan that a view's query would get today, unless it would be refused. The catalog is left as it is.
-pub fn plan_anew(catalog: &mut Catalog, view: ViewId) -> Option<freshet_plan::Plan> {
-    on_large_stack(|| Some(Definer::new(catalog).bind_again(view, true).ok()?.optimized?.plan))
+/// The plan that a view's query would get today, unless it would be refused, and whether a function's correction has changed
+/// one of its constants. The catalog is left as it is.
+pub fn plan_anew(catalog: &mut Catalog, view: ViewId) -> (Option<freshet_plan::Plan>, bool) {
+    let plan = || Some(Definer::new(catalog).bind_again(view, true).ok()?.optimized?.plan);
+    on_large_stack(|| freshet_scalar::meets_correction(plan))
 }
 
 /// A view's query after binding, and after planning if that was asked for.
