@@ -188,15 +188,16 @@ def edits():
 
         def build(version, column, seeded):
             attached = {"policies": {"own": f"{column} = current_user", column: f"{column} = ''"}, "indexes": [{"columns": [column]}]}
-            ports = {"column_types": {"fee": "numeric(6, 2)"}}
+            ports = {"column_types": {"fee": "numeric(6, 2)", "due": "timestamptz(0)", "code": "CHAR(3)", "tags": "varchar(2)[]"}}
             files = {f"models/{name}.sql": f"select id, kg * {version} as {name} from public.loads" for name in "abc"}
             files |= {f"seeds/{name}.csv": f"id,{name}\n{seeded}" for name in "de"}
             files |= {
                 "models/joined.sql": "select * from {{ ref('a') }}" + "".join(f" join {{{{ ref('{it}') }}}} using (id)" for it in "bcde"),
                 "models/guarded.sql": f"{{{{ config({attached}) }}}} select id, dispatcher as {column} from public.loads",
                 "models/busy.sql": "select port, count(*) from public.moves join {{ ref('ports') }} using (port) group by 1",
-                "seeds/ports.csv": "port,Name,fee,depth,since,seen,open,none\n1,O'slo 5%,1.5,0.1,2020-01-02,2020-01-02 03:04:05,true,\n"
-                + "2,,2,3,,,false,\n" * 2,
+                "seeds/ports.csv": "port,Name,fee,depth,since,seen,open,none,due,code,tags\n"
+                + "1,O'slo 5%,1.5,0.1,2020-01-02,2020-01-02 03:04:05,true,,2020-01-02 03:04:05.6+01,NO,{a}\n"
+                + "2,,2,3,,,false,,,OSLO,{abc}\n" * 2,
                 "seeds/ports.yml": json.dumps({"seeds": [{"name": "ports", "config": ports}]}),
             }
             for name, text in files.items():

@@ -33,8 +33,12 @@
   {% if own_names | sort != agate_table.column_names | map('lower') | sort %} {{ return(false) }} {% endif %}
   {% for name in agate_table.column_names %}
     {% set column = columns | selectattr('name', 'eq', name) | first or columns[own_names.index(name | lower)] %}
-    {#- A cast would cut a text that an INSERT refuses. -#}
-    {% set type = 'text' if modules.re.fullmatch('character varying[^[]*', column.dtype) else column.dtype %}
+    {#- The information schema has neither the places of a time nor the items of an array. -#}
+    {% set type = model['config'].get('column_types', {}).get(name, column.data_type) %}
+    {% if type == 'ARRAY' %} {{ return(false) }} {% endif %}
+    {#- A cast would cut a text that an INSERT keeps whole. -#}
+    {% set type = modules.re.sub('(?i)^ *(varchar|char(acter)? +varying)[^[]*', 'text', type) %}
+    {% set type = modules.re.sub('(?i)^ *(bp)?char[^[]*', 'bpchar', type) %}
     {% do stored.append(freshet_name(column.name) ~ '::text') %}
     {% do given.append('column' ~ loop.index ~ '::' ~ type ~ '::text') %}
   {% endfor %}
