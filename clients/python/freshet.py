@@ -7,6 +7,7 @@ import http.client
 import itertools
 import json
 import logging
+import multiprocessing
 import os
 import queue
 import random
@@ -41,6 +42,7 @@ RECONNECT_SPREAD_SECONDS = 0.8
 _LOG = logging.getLogger("freshet")
 _LATE = "behind the watermark, and are only in the table of late rows"
 # A gateway gives the first only once it knows that a batch's `seq` is unused, and the second before it reads the batch.
+_NDJSON = "application/x-ndjson"
 _UNUSED_SEQ_STATUSES, _UNREAD_BATCH_STATUSES = (400, 404, 409, 413, 415), (401, 403)
 
 
@@ -258,6 +260,10 @@ class Producer:
         self.name, self.seq, self._is_named = name or uuid.uuid4().hex, seq, bool(name)
         # A program that names its producer may send an earlier run's batches, which are known only by their numbers.
         self._may_replay = self._is_named
+        # A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it.
+        self._unused_seq, self._has_unnoted_refusal = 0, False
+        # After a fork, only the process that takes this lock first may replay.
+        self._replay_claim = None
         self._client, self._turn = client, threading.Lock()
         # The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost.
         self._in_doubt, self._batch_id = None, 0
@@ -267,16 +273,25 @@ class Producer:
         """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on."""
         batch = (table, delete, "".join(_dumps(row) + "\n" for row in rows).encode())
         with self._turn:
+            if claim := self._replay_claim:
+                self._may_replay, self._replay_claim = self._may_replay and claim.acquire(False), None
             if self._in_doubt is None:
                 self._batch_id = random.SystemRandom().randrange(1, 2**63)
             elif self._in_doubt != batch:
                 raise Error("in_doubt", "The last batch may or may not have arrived.", "Send it again first.")
+            if self._has_unnoted_refusal and self.seq == self._unused_seq:
+                self._has_unnoted_refusal = isinstance(self._send_aside(batch, 1, b"", _NDJSON), Error)
             try:
-                ack = self._persist(batch, batch[2], "application/x-ndjson")
+                ack = self._persist(batch, batch[2], _NDJSON)
             except Error:
-                if not (ack := self._in_doubt and self._ask_if_stored(batch)):
+                if not (ack := self._in_doubt and self._ask_if_stored(batch)) or self._was_refused_before(batch):
                     raise
-            self.seq, self._in_doubt = self.seq + 1, None
+            if ack["duplicate"] and batch[2] and not ack["rows"] and self._was_refused_before(batch):
+                # Under a number that skips one, the gateway says why, and stores nothing.
+                raise self._send_aside(batch, 3, batch[2], _NDJSON)
+            if not ack["duplicate"] or self.seq == self._unused_seq:
+                self._unused_seq = self.seq + 1
+            self.seq, self._in_doubt, self._has_unnoted_refusal = self.seq + 1, None, False
         if "warning" in ack:
             _warn_once(table, ack["warning"])
         if "late_rows" in ack:
@@ -288,16 +303,39 @@ class Producer:
         try:
             return self._persist(batch, b"", "application/octet-stream") | {"rows": batch[2].count(b"\n")}
         except Error:
-            # A batch that is not stored may yet arrive, and the next one must not pass for it.
-            self._may_replay &= self._in_doubt is not None
             return None
+
+    def _replays(self) -> bool:
+        return self._may_replay and self.seq != self._unused_seq
+
+    def _was_refused_before(self, batch: tuple[str, bool, bytes]) -> bool:
+        """Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next."""
+        if not self._replays():
+            return False
+        if not isinstance(answer := self._send_aside(batch, 1, b"", "application/octet-stream"), Error):
+            self._in_doubt = None
+        elif answer.code == "http_error" or answer.status not in _UNUSED_SEQ_STATUSES:
+            raise answer
+        return self._in_doubt is None
+
+    def _send_aside(self, batch: tuple[str, bool, bytes], seq: int, body: bytes, content_type: str) -> dict | Error:
+        """Sends under a name whose one empty batch notes that this producer went on after a refusal at its present number."""
+        query = {"producer": f"{self.name}:refused:{self.seq}", "seq": seq} | ({"op": "delete"} if batch[1] else {})
+        path, timeout = f"tables/{quote(batch[0], safe='')}/rows", ACK_WAIT_SECONDS + len(body) / UPLOAD_BYTES_PER_SECOND_MIN
+        while True:
+            try:
+                return self._client._post(path, query, body, content_type, timeout)
+            except Unavailable as error:
+                time.sleep(error.pause_seconds)
+            except Error as error:
+                return error
 
     def _persist(self, batch: tuple[str, bool, bytes], body: bytes, content_type: str) -> dict:
         """Sends the body under the batch's number until it is acknowledged or refused."""
         (table, delete, _), timeout, began = batch, ACK_WAIT_SECONDS, time.monotonic()
         while True:
             query = {"producer": self.name, "seq": self.seq} | ({"op": "delete"} if delete else {})
-            if not self._may_replay:
+            if not self._replays():
                 query["batch"] = self._batch_id
             doubt_before, self._in_doubt, sent_at = self._in_doubt, batch, time.monotonic()
             try:
@@ -313,6 +351,9 @@ class Producer:
                 status = None if error.code == "http_error" else error.status
                 if status in _UNUSED_SEQ_STATUSES + _UNREAD_BATCH_STATUSES:
                     self._in_doubt = None if status in _UNUSED_SEQ_STATUSES else doubt_before
+                if status in _UNUSED_SEQ_STATUSES:
+                    # An earlier attempt may yet arrive, and the next batch must not pass for it.
+                    self._unused_seq, self._has_unnoted_refusal = self.seq, self._is_named and status != 409
                 if error.code != "seq_taken" or self._is_named:
                     raise
                 self._rename()
@@ -327,15 +368,22 @@ class Producer:
 _PRODUCERS: weakref.WeakSet[Producer] = weakref.WeakSet()
 
 
+def _before_fork() -> None:
+    for producer in list(_PRODUCERS):
+        if producer._replays() and not producer._replay_claim:
+            producer._replay_claim = multiprocessing.get_context("fork").Lock()
+
+
 def _after_fork() -> None:
     for producer in _PRODUCERS:
-        producer._turn, producer._may_replay = threading.Lock(), False
+        producer._may_replay &= bool(producer._replay_claim) and not producer._turn.locked()
+        producer._turn = threading.Lock()
         if not producer._is_named:
             producer._rename()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_after_fork)
+    os.register_at_fork(before=_before_fork, after_in_child=_after_fork)
 
 
 class Live:

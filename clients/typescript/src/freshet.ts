@@ -5,6 +5,7 @@ const RETRY_PAUSE_MS = 200;
 const ACK_WAIT_MS = 15_000;
 /** A gateway refuses a batch that comes more slowly than this. */
 const UPLOAD_BYTES_PER_MS_MIN = 64;
+const NDJSON = "application/x-ndjson";
 /** A gateway gives these only once it knows that a batch's `seq` is unused. */
 const UNUSED_SEQ_STATUSES = [400, 404, 409, 413, 415];
 /** It gives these before it reads a batch. */
@@ -269,9 +270,11 @@ export class Producer {
   #inDoubt: string | null = null;
   #batchId = "";
   #name: string;
-  readonly #isNamed: boolean;
   /** A program that names its producer may send an earlier run's batches, which are known only by their numbers. */
-  #mayReplay: boolean;
+  readonly #isNamed: boolean;
+  /** A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it. */
+  #unusedSeq = 0;
+  #hasUnnotedRefusal = false;
   readonly #warnings = new Set<string>();
 
   constructor(
@@ -280,7 +283,7 @@ export class Producer {
     public seq: number,
   ) {
     this.#name = name ?? randomName();
-    this.#mayReplay = this.#isNamed = name !== undefined;
+    this.#isNamed = name !== undefined;
   }
 
   get name(): string {
@@ -337,22 +340,56 @@ export class Producer {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
     if (this.#inDoubt === null) this.#batchId = randomId();
-    const ack = await this.#persist(path, path + body, body, "application/x-ndjson").catch(async (refused) => {
+    if (this.#hasUnnotedRefusal && this.seq === this.#unusedSeq) {
+      this.#hasUnnotedRefusal = (await this.#sendAside(path, 1, "", NDJSON)) instanceof FreshetError;
+    }
+    const ack = await this.#persist(path, path + body, body, NDJSON).catch(async (refused) => {
       // A batch without a format is a duplicate if its `seq` is used, and is otherwise refused.
       const stored = this.#inDoubt && (await this.#persist(path, path + body, "", "application/octet-stream").catch(() => null));
-      if (stored) return { ...stored, rows: body.split("\n").length - 1 };
-      // A batch that is not stored may yet arrive, and the next one must not pass for it.
-      this.#mayReplay &&= this.#inDoubt !== null;
+      if (stored && !(await this.#wasRefusedBefore(path))) return { ...stored, rows: body.split("\n").length - 1 };
       throw refused;
     });
-    [this.seq, this.#inDoubt] = [this.seq + 1, null];
+    if (ack.duplicate && body && !ack.rows && (await this.#wasRefusedBefore(path))) {
+      // Under a number that skips one, the gateway says why, and stores nothing.
+      throw await this.#sendAside(path, 3, body, NDJSON);
+    }
+    if (!ack.duplicate || this.seq === this.#unusedSeq) this.#unusedSeq = this.seq + 1;
+    [this.seq, this.#inDoubt, this.#hasUnnotedRefusal] = [this.seq + 1, null, false];
     return ack;
+  }
+
+  get #replays(): boolean {
+    return this.#isNamed && this.seq !== this.#unusedSeq;
+  }
+
+  /** Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next. */
+  async #wasRefusedBefore(path: string): Promise<boolean> {
+    if (!this.#replays) return false;
+    const answer = await this.#sendAside(path, 1, "", "application/octet-stream");
+    if (!(answer instanceof FreshetError)) this.#inDoubt = null;
+    else if (answer.code === "http_error" || !UNUSED_SEQ_STATUSES.includes(answer.status ?? 0)) throw answer;
+    return this.#inDoubt === null;
+  }
+
+  /** Sends under a name whose one empty batch notes that this producer went on after a refusal at its present number. */
+  async #sendAside(path: string, seq: number, body: string, type: string): Promise<Ack | FreshetError> {
+    const query = new URLSearchParams({ producer: `${this.name}:refused:${this.seq}`, seq: `${seq}` });
+    const silenceMs = ACK_WAIT_MS + new Blob([body]).size / UPLOAD_BYTES_PER_MS_MIN;
+    for (;;) {
+      try {
+        return await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
+      } catch (error) {
+        if (error instanceof Unavailable) await sleep(error.pauseMs);
+        else if (error instanceof FreshetError) return error;
+        else throw error;
+      }
+    }
   }
 
   /** Sends the body under the batch's number until it is acknowledged or refused. */
   async #persist(path: string, batch: string, body: string, type: string): Promise<Ack> {
     for (let silenceMs = ACK_WAIT_MS, began = Date.now(); ; ) {
-      const query = new URLSearchParams({ producer: this.name, seq: `${this.seq}`, ...(!this.#mayReplay && { batch: this.#batchId }) });
+      const query = new URLSearchParams({ producer: this.name, seq: `${this.seq}`, ...(!this.#replays && { batch: this.#batchId }) });
       const [doubtBefore, sentAt] = [this.#inDoubt, Date.now()];
       try {
         return await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
@@ -360,6 +397,10 @@ export class Producer {
         if (!(error instanceof FreshetError)) throw error;
         const status = error.code === "http_error" ? 0 : (error.status ?? 0);
         this.#inDoubt = UNUSED_SEQ_STATUSES.includes(status) ? null : UNREAD_BATCH_STATUSES.includes(status) ? doubtBefore : batch;
+        if (UNUSED_SEQ_STATUSES.includes(status)) {
+          // An earlier attempt may yet arrive, and the next batch must not pass for it.
+          [this.#unusedSeq, this.#hasUnnotedRefusal] = [this.seq, this.#isNamed && status !== 409];
+        }
         if (error.code === "seq_taken" && !this.#isNamed) {
           // A copy of this process has the same name.
           [this.#name, this.seq] = [randomName(), 1];

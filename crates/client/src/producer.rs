@@ -134,7 +134,7 @@ pub struct Producer {
     pub(crate) next_seq: u64,
     /// The batch that may have used up `next_seq`. Another in its place would be taken for a duplicate, and lost.
     pub(crate) in_doubt: Option<Batch>,
-    /// The next batch's id, if a proxy has refused one under `next_seq` and may yet pass it on.
+    /// The next batch's id, if an attempt of a refused one may yet arrive under `next_seq`.
     batch_id: Option<u64>,
 }
 
@@ -171,6 +171,8 @@ impl Producer {
         *in_doubt = None;
         if outcome.is_ok() {
             (*next_seq, *batch_id) = (*next_seq + 1, None);
+        } else if was_in_doubt || was_repeated {
+            *batch_id = Some(rand::random_range(1..1 << 63));
         }
         outcome
     }

@@ -306,6 +306,31 @@ for (const [id, seq] of [1, 2, 1, 1].entries()) {
     run_in_both(python, typescript).await;
 }
 
+/// The second program replays the first one's batch, and then takes the number that the first would use next.
+#[tokio::test]
+async fn a_named_producer_notices_that_another_has_overtaken_it() {
+    let python = r#"
+client = freshet.Client([gateway])
+client.sql("CREATE TABLE t (id INT)")
+first, second = client.producer("py"), client.producer("py")
+acks = [producer.send("t", [{"id": id}]) for producer, id in [(first, 1), (second, 1), (second, 2)]]
+assert [ack["duplicate"] for ack in acks] == [False, True, False]
+try:
+    raise AssertionError(first.send("t", [{"id": 3}]))
+except freshet.Error as error:
+    assert error.code == "seq_taken", error
+second.seq = 1
+assert [second.send("t", [{"id": id}])["duplicate"] for id in (1, 2, 4)] == [True, True, False]"#;
+    let typescript = r#"
+const client = new freshet.Client([gateway]), first = client.producer("ts"), second = client.producer("ts");
+const sends = async (producer, id, duplicate) => assert.equal((await producer.send("t", [{ id }])).duplicate, duplicate);
+for (const step of [[first, 1, false], [second, 1, true], [second, 2, false]]) await sends(...step);
+await assert.rejects(first.send("t", [{ id: 3 }]), { code: "seq_taken" });
+second.seq = 1;
+for (const id of [1, 2, 4]) await sends(second, id, id < 4);"#;
+    run_in_both(python, typescript).await;
+}
+
 #[tokio::test]
 async fn python_client_cannot_send_nan() {
     let python = r#"
