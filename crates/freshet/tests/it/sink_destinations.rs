@@ -181,3 +181,23 @@ fn trigger_passes_for_foreign_key() {
 fn stamping_trigger_piles_up_rows() {
     check("altered_unindexed_rows");
 }
+
+#[test]
+fn foreign_keys_hold_while_tables_are_changed_apart() {
+    check("keys_beside_triggers");
+}
+
+#[test]
+fn a_view_of_one_row_goes_by_its_tables_key() {
+    check("occupied_row");
+}
+
+#[test]
+fn a_checksum_does_not_depend_on_the_databases_settings() {
+    check("other_settings");
+}
+
+#[test]
+fn a_table_that_equals_its_view_is_the_sinks_without_a_receipt() {
+    check("receipt_without_contents");
+}

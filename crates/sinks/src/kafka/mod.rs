@@ -41,6 +41,8 @@ use crate::events::{Chunk, Position};
 const RECEIPTS_SETTINGS: [(&str, &str); 2] = [("cleanup.policy", "compact"), ("segment.ms", "600000")];
 /// A long span is committed in parts of this duration, since the brokers abort a transaction after a minute.
 const TRANSACTION_TIME: Duration = Duration::from_secs(5);
+/// It waits for the brokers after so many bytes. The library's limit on its queue would never admit a larger record.
+const QUEUED_BYTES_MAX: usize = 32 << 20;
 const QUEUE_WAIT: Duration = Duration::from_millis(2);
 /// A topic's limit is on whole batches, so they get half of it, up to this size.
 const BATCH_BYTES_MAX: usize = 500_000;
@@ -68,6 +70,8 @@ pub struct Kafka<'a> {
     encoder: Encoder<'a>,
     /// When the open transaction began.
     transaction: Option<Instant>,
+    /// Of the records since it last waited for all.
+    queued_bytes: usize,
     topic_client: TopicClient,
     written: Written,
     /// Whether the last receipt has that.
@@ -156,8 +160,8 @@ impl<'a> Kafka<'a> {
         config.set("transactional.id", &identity).set("compression.type", "lz4").set("linger.ms", "20");
         let batch_bytes = brokers.batch_bytes_max(&to.topic).await.map(|limit| (limit / 2).clamp(1, BATCH_BYTES_MAX));
         config.set("batch.size", batch_bytes.unwrap_or(BATCH_BYTES_SAFE).to_string());
-        // The topic's own limit decides which records are too large.
-        config.set("message.max.bytes", "16777216").set("queue.buffering.max.kbytes", "32768");
+        // The topic's own limit decides which records are too large, so the library's are as high as they can be.
+        config.set("message.max.bytes", "1000000000").set("queue.buffering.max.kbytes", "2097151");
         let producer: Arc<ThreadedProducer<_>> = Arc::new(config.create_with_context(brokers.last_error.clone())?);
         brokers.authorize(producer.client())?;
         // A run that another has taken over from must not fence that one in turn.
@@ -195,6 +199,7 @@ impl<'a> Kafka<'a> {
             producer,
             encoder,
             transaction,
+            queued_bytes: 0,
             topic_client,
             written,
             is_recorded,
@@ -235,6 +240,11 @@ impl<'a> Kafka<'a> {
             self.call(|producer| producer.begin_transaction()).await?;
             self.transaction = Some(Instant::now());
         }
+        if self.queued_bytes > QUEUED_BYTES_MAX {
+            self.drain_to(0).await?;
+            self.queued_bytes = 0;
+        }
+        self.queued_bytes += [record.key, record.payload].into_iter().flatten().map(<[u8]>::len).sum::<usize>();
         loop {
             record = match self.producer.send(record) {
                 Ok(()) => return Ok(()),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
@@ -14,9 +14,12 @@ use tokio_postgres::error::SqlState;
 use super::cascades::{Asked, Counts, Deleting};
 use super::checksum::{Checksum, Hasher, read_sums};
 use super::contents::{Description, TREE};
+use super::long_keys;
+use super::references::References;
+use super::session::as_any_writer;
 
 /// A transaction has the net change of all unsent epochs, so it lacks a row that has left its view again.
-pub const MEND_ROW: &str = "Change that row, or replace the view by one that cleans it up. The sink then goes on";
+const MEND_ROW: &str = "Change that row, or replace the view by one that cleans it up. The sink then goes on";
 
 /// The staged rows of one table, among which no key comes twice. All names are quoted.
 ///
@@ -63,8 +66,8 @@ pub struct Own {
 /// What earlier attempts have shown to be needed.
 #[derive(Default)]
 struct Care {
-    /// Each table has statements of its own. A trigger may not change a row that the same statement changes later.
-    is_apart: bool,
+    /// Set if each table has statements of its own. A trigger may not change a row that the same statement changes later.
+    apart: Option<References>,
     /// The checksum of each of the sink's tables before the change.
     whole_tables: Option<Vec<Checksum>>,
 }
@@ -78,6 +81,8 @@ struct Part<'a> {
     /// A unique index is checked row by row, so it may refuse an update for the sake of a row that is updated later.
     /// These are the columns of the indexes that have. A row that changes in one is *moved*: deleted, and put back.
     colliding: BTreeSet<usize>,
+    /// As [`Description::long_keys`], but it may have been created since.
+    long_keys: Option<String>,
 }
 
 #[derive(Default)]
@@ -107,10 +112,20 @@ pub async fn apply(client: &Client, own: &[Own], tables: Vec<Staged<'_>>) -> Res
         };
         match error.downcast_ref().and_then(tokio_postgres::Error::code) {
             Some(&SqlState::PROGRAM_LIMIT_EXCEEDED) => {
-                bail!("a value is too long for PostgreSQL. {MEND_ROW} ({error:#})")
+                let mut has_more_room = false;
+                for part in parts.iter_mut().filter(|part| part.long_keys.is_none()) {
+                    part.long_keys = long_keys::make_room(client, &part.staged).await.context(too_long(&error))?;
+                    has_more_room |= part.long_keys.is_some();
+                }
+                ensure!(has_more_room, too_long(&error));
+                client.batch_execute("SAVEPOINT staged").await?;
+                continue;
             }
-            Some(&SqlState::TRIGGERED_DATA_CHANGE_VIOLATION | &SqlState::CARDINALITY_VIOLATION) if !care.is_apart => {
-                care.is_apart = true;
+            Some(&SqlState::TRIGGERED_DATA_CHANGE_VIOLATION | &SqlState::CARDINALITY_VIOLATION)
+                if care.apart.is_none() =>
+            {
+                let tables = Vec::from_iter(parts.iter().map(|part| part.staged.table));
+                care.apart = Some(References::among(client, &tables).await?);
                 continue;
             }
             _ => {}
@@ -126,19 +141,40 @@ pub async fn apply(client: &Client, own: &[Own], tables: Vec<Staged<'_>>) -> Res
     }
 }
 
+fn too_long(error: &anyhow::Error) -> String {
+    format!("a value is too long for PostgreSQL. {MEND_ROW} ({error:#})")
+}
+
+/// Changes the tables, and gives the sums that [`Part::add_to`] has asked for.
+async fn run_statements(client: &Client, parts: &[Part<'_>], care: &Care) -> Result<VecDeque<Vec<Option<i64>>>> {
+    let text_of = |together: &[Part]| {
+        let mut statement = Statement::default();
+        together.iter().for_each(|part| part.add_to(&mut statement, care));
+        as_any_writer(&statement.text())
+    };
+    let Some(references) = &care.apart else { return Ok(read_sums(client, &text_of(parts)).await?.into()) };
+    let (order, mut sums) = (references.order(parts.len()), vec![Vec::new(); parts.len()]);
+    let (first, last): (String, String) =
+        order.iter().rev().map(|at| references.deletions(*at, &parts[*at].staged).into()).unzip();
+    client.batch_execute(&as_any_writer(&first)).await?;
+    for at in order {
+        sums[at] = read_sums(client, &text_of(&parts[at..=at])).await?;
+    }
+    client.batch_execute(&as_any_writer(&last)).await?;
+    Ok(sums.into_iter().flatten().collect())
+}
+
 /// `None` if it can't tell whether the result is right without [`Care::whole_tables`].
 async fn attempt(client: &Client, own: &[Own], parts: &[Part<'_>], care: &Care) -> Result<Option<Vec<Checksum>>> {
     let deleting = match parts.iter().all(|part| part.colliding.is_empty()) {
         true => Deleting::GoneRows,
         false => Deleting::MovedRows,
     };
-    let (names, mut sums) = (Vec::from_iter(own.iter().map(|table| table.name.clone())), VecDeque::new());
+    let names = Vec::from_iter(own.iter().map(|table| table.name.clone()));
     let before = Counts::read(client, &names, deleting).await?;
-    for together in parts.chunks(if care.is_apart { 1 } else { parts.len() }) {
-        let mut statement = Statement::default();
-        together.iter().for_each(|part| part.add_to(&mut statement, care));
-        sums.extend(read_sums(client, &statement.text()).await?);
-    }
+    let mut sums = run_statements(client, parts, care).await?;
+    // Deferred triggers would run after the counts.
+    client.batch_execute(&as_any_writer("SET CONSTRAINTS ALL IMMEDIATE")).await?;
     let (mut changes, mut asked) = (Vec::new(), Asked::default());
     for part in parts {
         changes.push(part.change(client, &mut sums, &mut asked).await?);
@@ -205,7 +241,7 @@ impl Staged<'_> {
     fn same_key(&self, nulls: &[bool]) -> String {
         String::from_iter(self.key.iter().zip(nulls).map(|(at, is_null)| match is_null {
             true => format!(" AND stored.{} IS NULL AND staged.c{at} IS NULL", self.columns[*at]),
-            false => format!(" AND stored.{} = staged.c{at}", self.columns[*at]),
+            false => format!(" AND stored.{} OPERATOR(pg_catalog.=) staged.c{at}", self.columns[*at]),
         }))
     }
 
@@ -216,6 +252,28 @@ impl Staged<'_> {
 
     /// As that, for the keys that no index matches.
     fn replacements(&self) -> impl Iterator<Item = String> {
+        self.predecessors().map(|is_former| match self.occupant() {
+            Some([is_occupant, is_taken]) => format!("CASE WHEN {is_taken} THEN {is_occupant} ELSE {is_former} END"),
+            None => is_former,
+        })
+    }
+
+    /// A view that can have only one row goes by its table's key, if a row has that already. The first condition says that
+    /// `stored` is that row, and the second that there is one.
+    fn occupant(&self) -> Option<[String; 2]> {
+        let same_value = |(name, constant): &(String, Option<String>)| {
+            let staged = self.columns.iter().position(|column| column == name).map(|at| format!("staged.c{at}"));
+            Some(format!(" AND stored.{name} OPERATOR(pg_catalog.=) {}", staged.or(constant.clone())?))
+        };
+        let table_key = Some(&self.description.key).filter(|key| !key.is_empty() && self.key.is_empty())?;
+        let is_occupant =
+            format!("NOT staged.is_deleted{}", table_key.iter().map(same_value).collect::<Option<String>>()?);
+        let is_taken = format!("EXISTS (SELECT FROM {} AS stored WHERE {is_occupant})", self.table);
+        Some([is_occupant, is_taken])
+    }
+
+    /// Whether `stored` is what the view had in the place of `staged`, for each kind of key that no index matches.
+    fn predecessors(&self) -> impl Iterator<Item = String> {
         let is_found = match self.found_by {
             FoundBy::Values => format!("staged.former IS NOT NULL AND {}", self.has_former_values()),
             FoundBy::KeyIfSent => "staged.former IS NOT NULL".to_owned(),
@@ -262,7 +320,12 @@ impl Staged<'_> {
             let compared = if is_unindexed(nulls) && self.found_by == FoundBy::Values { self.columns.len() } else { 0 };
             format!("staged.is_deleted AND {}{}", self.has_values(0..compared), self.same_key(nulls))
         };
-        self.null_patterns.iter().map(of).chain(self.replacements().filter(|_| self.description.has_rules))
+        let vacated = self.predecessors().filter_map(|is_former| {
+            let [is_occupant, is_taken] = self.occupant()?;
+            Some(format!("{is_former} AND {is_taken} AND ({is_occupant}) IS NOT TRUE"))
+        });
+        let replaced = self.replacements().filter(|_| self.description.has_rules);
+        self.null_patterns.iter().map(of).chain(vacated).chain(replaced)
     }
 
     fn is_staged(&self, condition: &str) -> String {
@@ -270,7 +333,7 @@ impl Staged<'_> {
     }
 
     /// What follows `USING` in each `DELETE` from the table `stored`.
-    fn deletions(&self) -> Vec<String> {
+    pub fn deletions(&self) -> Vec<String> {
         match self.is_snapshot {
             false => self.removals().map(|removes| format!("{} AS staged WHERE {removes}", self.staging)).collect(),
             true => vec![format!("(SELECT) AS once WHERE NOT {}", self.is_staged(&self.is_indexed_update()))],
@@ -288,16 +351,21 @@ impl Staged<'_> {
         format!("ROW({})::text = ROW({former})::text", list(&self.columns, |name| format!("stored.{name}")))
     }
 
+    async fn matches_several(&self, client: &Client, matches: &str) -> Result<bool> {
+        let Staged { table, staging, .. } = self;
+        let several = format!(
+            "SELECT FROM {table} AS stored, {staging} AS staged WHERE {matches} GROUP BY staged.ctid HAVING count(*) > 1"
+        );
+        Ok(client.execute(&several, &[]).await? > 0)
+    }
+
     /// A sink has written at most one of the rows that a staged one matches. A unique index does not rule out others, since
     /// it covers neither NULL nor the tables that inherit from this one.
     async fn check_matches_are_single(&self, client: &Client) -> Result<()> {
-        let Staged { table, staging, .. } = self;
+        let table = self.table;
         for matches in self.removals().chain(self.unindexed_updates()).collect::<Vec<_>>() {
-            let several = format!(
-                "SELECT FROM {table} AS stored, {staging} AS staged WHERE {matches} GROUP BY staged.ctid HAVING count(*) > 1"
-            );
             ensure!(
-                client.execute(&several, &[]).await? == 0,
+                !self.matches_several(client, &matches).await?,
                 "several rows of {table}, or of tables that inherit from it, look like one that the sink must change. \
                  Move those that are yours to another table"
             );
@@ -324,7 +392,8 @@ impl<'a> Part<'a> {
         for updates in staged.updates() {
             updated.add(&hasher.checksum(client, &rows(format!("{staging} AS staged WHERE {updates}"))).await?, 1);
         }
-        Ok(Part { staged, deleted, updated, colliding: BTreeSet::new() })
+        let long_keys = staged.description.long_keys.clone();
+        Ok(Part { staged, deleted, updated, colliding: BTreeSet::new(), long_keys })
     }
 
     /// Takes the sums that [`Self::add_to`] has asked for, and gives the change to the table's checksum.
@@ -336,13 +405,23 @@ impl<'a> Part<'a> {
     ) -> Result<Checksum> {
         let Staged { table, staging, columns, hasher, .. } = &self.staged;
         let mut next = || anyhow::Ok(hasher.checksum_of(sums.pop_front().context("a table has no result")?));
+        ensure!(
+            self.colliding.is_empty() || next()?.rows == 0,
+            "rows that take each other's unique values must be deleted and put back, and a trigger of {table} would then \
+             alter your columns. Make that unique constraint DEFERRABLE, or drop it"
+        );
         let moved = if self.colliding.is_empty() { Checksum::default() } else { next()? };
         let mut change = next()?;
         change.add(&moved, 1);
         let written = client.query_one(&format!("SELECT count(*) FROM {staging} WHERE NOT is_deleted"), &[]).await?;
         let skipped = (written.try_get::<_, i64>(0)? - change.rows).max(0);
         if skipped > 0 {
-            // A trigger has left rows as they were, and those are not returned.
+            // A trigger has left rows as they were, or put them into another table, and those are not returned.
+            ensure!(
+                !self.staged.matches_several(client, &self.staged.is_indexed_update()).await?,
+                "a key would have several rows in {table} and the tables that inherit from it. \
+                 If a trigger routes rows to those, use partitions instead"
+            );
             let is_same = format!("NOT staged.is_deleted AND {}", self.staged.has_values(0..columns.len()));
             let unindexed = self.staged.unindexed_keys().map(|same_key| format!("{is_same}{same_key}"));
             change = Checksum::default();
@@ -372,7 +451,8 @@ impl<'a> Part<'a> {
             LEFT JOIN pg_attribute ON (attrelid, attnum) = (indrelid, number) AND indpred IS NULL \
             WHERE indexrelid = to_regclass($2) AND indrelid IN (TABLE tree)";
         let (Staged { table, columns, description, .. }, before) = (&self.staged, self.colliding.len());
-        if description.has_rules {
+        // A view may hide columns, which a row would lose.
+        if description.has_rules || description.is_view {
             return Ok(false);
         }
         for row in client.query(&format!("{TREE} {COLUMNS}"), &[&vec![table], &index]).await? {
@@ -384,40 +464,52 @@ impl<'a> Part<'a> {
         Ok(self.colliding.len() > before)
     }
 
-    /// Adds the sums of the moved rows, if any may be, and then those of the other new rows.
+    /// If rows may be moved, it adds the count of those that a trigger has altered, and the sums of all of them. Then it adds
+    /// the sums of the other new rows.
     fn add_to(&self, statement: &mut Statement, care: &Care) {
         let Staged { table, staging, columns, key, lost_columns, description, hasher, .. } = &self.staged;
         let (names, values) = (columns.join(", "), list(0..columns.len(), |at| format!("staged.c{at}")));
         let mut conditions = String::new();
-        for rest in self.staged.deletions() {
+        for rest in self.staged.deletions().into_iter().filter(|_| care.apart.is_none()) {
             let delete = format!("DELETE FROM {table} AS stored USING {rest}");
-            match description.has_rules || care.is_apart {
+            match description.has_rules {
                 true => statement.alone += &format!("{delete};"),
                 false => conditions += &has_ended(&statement.step(format!("{delete} RETURNING 1"))),
             }
         }
-        let not_if = |condition: &str| format!(" AND NOT EXISTS (SELECT FROM {table} AS stored WHERE {condition})");
+        let not_if =
+            |table: &str, condition: &str| format!(" AND NOT EXISTS (SELECT FROM {table} AS stored WHERE {condition})");
         let stays = self.staged.has_values(self.colliding.iter().copied());
         if !self.colliding.is_empty() {
             conditions = self.add_moves(statement, &stays, conditions);
         }
         let resets = String::from_iter(lost_columns.iter().map(|name| format!(", {name} = DEFAULT")));
         let (mut new_rows, mut is_new) = (Vec::new(), String::new());
-        for updates in self.staged.unindexed_updates() {
+        let has_same_key = self.staged.is_indexed_update();
+        let of_long_keys = self.long_keys.as_deref().map(|long_keys| (long_keys, has_same_key.clone()));
+        for (table, updates) in self.staged.unindexed_updates().map(|updates| (*table, updates)).chain(of_long_keys) {
             let assignments = list(0..columns.len(), |at| format!("{} = staged.c{at}", columns[at]));
             new_rows.push(statement.step(format!(
-                "UPDATE {table} AS stored SET {assignments} FROM {staging} AS staged \
+                "UPDATE {table} AS stored SET {assignments}{resets} FROM {staging} AS staged \
                  WHERE {updates} AND {stays}{conditions} RETURNING stored.*"
             )));
-            is_new += &not_if(&updates);
+            is_new += &not_if(table, &updates);
         }
         if !self.colliding.is_empty() {
-            is_new += &not_if(&format!("{} AND NOT {stays}", self.staged.is_indexed_update()));
+            is_new += &not_if(table, &format!("{has_same_key} AND NOT {stays}"));
         }
-        let insert = format!(
-            "INSERT INTO {table} AS stored ({names}) \
-             SELECT {values} FROM {staging} AS staged WHERE NOT is_deleted{conditions}{is_new}"
-        );
+        let insert_into = |table: &str| {
+            format!(
+                "INSERT INTO {table} AS stored ({names}) \
+                 SELECT {values} FROM {staging} AS staged WHERE NOT is_deleted{conditions}{is_new}"
+            )
+        };
+        let mut insert = insert_into(table);
+        if let Some(long_keys) = self.long_keys.as_ref().filter(|_| description.is_plain) {
+            let needs_room = long_keys::is_long(key) + &not_if(table, &has_same_key);
+            new_rows.push(statement.step(format!("{} AND {needs_room} RETURNING stored.*", insert_into(long_keys))));
+            insert += &format!(" AND NOT ({needs_room})");
+        }
         let inserted = if !key.is_empty() {
             let assignments = list(columns, |name| format!("{name} = excluded.{name}"));
             let key = list(*key, |at| columns[*at].clone());
@@ -430,7 +522,7 @@ impl<'a> Part<'a> {
             format!("{insert} RETURNING stored.*")
         };
         new_rows.push(statement.step(inserted));
-        statement.sums.push(hasher.sums(&union(&new_rows)));
+        statement.sums.push(hasher.under_any_settings(&description.identity.types).sums(&union(&new_rows)));
     }
 
     /// Deletes and puts back the updated rows, but for those that `stays` holds for. It does so after the steps that the
@@ -451,7 +543,11 @@ impl<'a> Part<'a> {
         let back = statement.step(format!(
             "INSERT INTO {table} ({names}) OVERRIDING SYSTEM VALUE SELECT * FROM {gone} WHERE true{conditions} RETURNING *"
         ));
-        statement.sums.push(hasher.sums(&back));
+        let others = format!("SELECT ROW({})::text COLLATE \"C\"", others.join(", "));
+        statement.sums.push(format!(
+            "(SELECT pg_catalog.json_build_array(count(*)) FROM ({others} FROM {gone} ({names}) EXCEPT ALL {others} FROM {back}) AS altered)"
+        ));
+        statement.sums.push(hasher.under_any_settings(&description.identity.types).sums(&back));
         conditions
     }
 }

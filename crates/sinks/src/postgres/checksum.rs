@@ -9,6 +9,7 @@ use postgres_protocol::escape::escape_identifier;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
+use super::session::TEXT_FUNCTION;
 use super::types::{is_number, is_text};
 
 /// It does not depend on the order of the rows.
@@ -58,6 +59,14 @@ impl Hasher {
         Hasher { texts: texts.collect(), key: key.to_vec() }
     }
 
+    /// One that gives the same sums under the user's settings, and takes longer.
+    pub fn under_any_settings(&self, types: &BTreeMap<String, String>) -> Hasher {
+        let varying = types.iter().filter(|(_, ty)| !is_text(ty) && !is_number(ty));
+        let fixed =
+            varying.map(|(column, _)| (column.clone(), format!("{TEXT_FUNCTION}({})", escape_identifier(column))));
+        Hasher { texts: self.texts.clone().into_iter().chain(fixed).collect(), key: self.key.clone() }
+    }
+
     /// Has a column that went from the type `old` to `new` hashed as before, wherever it holds just what the sink would
     /// write now. `ty` is its type in the view.
     pub fn undo_retyping(&mut self, column: &str, ty: Type, old: &str, new: &str) {
@@ -81,9 +90,9 @@ impl Hasher {
     pub fn sums(&self, relation: &str) -> String {
         let key = Vec::from_iter(self.key.iter().filter_map(|column| self.texts.get(column).cloned())).join(", ");
         let texts = String::from_iter(self.texts.values().enumerate().map(|(at, text)| format!(", {text} AS t{at}")));
-        let sum = |at| format!(", sum(hashtextextended(t{at} COLLATE \"C\", seed) >> 32)");
+        let sum = |at| format!(", sum(pg_catalog.hashtextextended(t{at} COLLATE \"C\", seed) >> 32)");
         format!(
-            "(SELECT array_to_json(ARRAY[count(*){}]) \
+            "(SELECT pg_catalog.array_to_json(ARRAY[count(*){}]) \
              FROM (SELECT hashtext(ROW({key})::text COLLATE \"C\") AS seed{texts} FROM {relation} OFFSET 0) AS texts)",
             String::from_iter((0..self.texts.len()).map(sum))
         )

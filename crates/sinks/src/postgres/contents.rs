@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use postgres_protocol::escape::escape_identifier;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 
@@ -28,6 +29,9 @@ pub struct Contents {
     pub key: Vec<String>,
     /// The columns in which sinks have left values.
     pub written_columns: BTreeSet<String>,
+    /// Whether the checksum has yet to be compared with the view's. A receipt of format 3 does not tell whose the rows are.
+    #[serde(default)]
+    pub awaits_proof: bool,
 }
 
 /// The one rule by which a sink may delete all rows of a table: there are none, or they are exactly those that sinks have
@@ -74,12 +78,20 @@ pub struct Description {
     /// All columns but those that are computed from others.
     pub writable_columns: Vec<String>,
     pub has_rules: bool,
+    pub is_view: bool,
+    /// The quoted columns of its primary key, or else of its only unique index, each with its default if that is a constant.
+    pub key: Vec<(String, Option<String>)>,
+    /// The table with its [long keys](super::long_keys), if it has had any.
+    pub long_keys: Option<String>,
+    /// Whether a row in that table would escape no trigger, rule, key, policy or publication of the user's.
+    pub is_plain: bool,
 }
 
 impl Description {
     /// The names are qualified and quoted. Within a transaction, the table then can't be dropped, truncated or altered.
     pub async fn of(client: &Client, table: &str, receipts: &str) -> Result<Description> {
-        const DESCRIBE: &str = "\
+        const DESCRIBE: &str = ", keys AS (SELECT *, count(*) OVER () AS key_count FROM pg_index \
+                WHERE indrelid = to_regclass($1[1]) AND (indisunique OR indisexclusion)) \
             SELECT (pg_control_system()).system_identifier || '/' || to_regclass($2)::oid, to_regclass($1[1])::oid, \
                 ARRAY(SELECT relfilenode FROM tree JOIN pg_class USING (oid)), \
                 (SELECT min(oid::regclass::text) FROM (TABLE tree UNION SELECT to_regclass($2)::oid) AS written \
@@ -93,18 +105,36 @@ impl Description {
                 ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass($1[1]) AND NOT attisdropped \
                     AND pg_column_is_updatable(attrelid, attnum, false) \
                     EXCEPT SELECT attname::text FROM tree JOIN pg_attribute ON attrelid = tree.oid WHERE attgenerated <> ''), \
-                EXISTS (SELECT FROM tree JOIN pg_rewrite ON ev_class = tree.oid WHERE ev_type <> '1')";
+                EXISTS (SELECT FROM tree JOIN pg_rewrite ON ev_class = tree.oid WHERE ev_type <> '1'), \
+                (SELECT json_agg(ARRAY[attname::text, CASE WHEN adbin::text LIKE '{CONST %' THEN pg_get_expr(adbin, adrelid) END]) \
+                    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), keys \
+                    WHERE attrelid = indrelid AND attnum = ANY(indkey[:indnkeyatts - 1]) AND indisunique \
+                    AND indpred IS NULL AND indexprs IS NULL AND (indisprimary OR key_count = 1))::text, \
+                (SELECT min(oid::regclass::text) FROM pg_inherits JOIN pg_class ON oid = inhrelid \
+                    WHERE inhparent = to_regclass($1[1]) AND relname ~ '^freshet_long_keys_[0-9]+$'), \
+                EXISTS (SELECT FROM keys JOIN pg_class AS class ON oid = indrelid WHERE key_count = 1 AND NOT indisprimary \
+                    AND relkind = 'r' AND NOT (relispartition OR relrowsecurity) \
+                    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = indrelid) \
+                    AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = indrelid)), \
+                EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($1[1]) AND relkind = 'v')";
         client.batch_execute(&format!("SELECT FROM {table} LIMIT 0")).await?;
         let row = client.query_one(&format!("{TREE} {DESCRIBE}"), &[&vec![table], &receipts]).await?;
         let files = BTreeSet::from_iter(row.try_get::<_, Vec<u32>>(2)?);
         let types = serde_json::from_str(row.try_get(4)?)?;
         let identity = Identity { receipts: row.try_get(0)?, oid: row.try_get(1)?, files, types };
+        let key: Vec<(String, Option<String>)> =
+            serde_json::from_str(row.try_get::<_, Option<&str>>(8)?.unwrap_or("[]"))?;
+        let has_rules: bool = row.try_get(7)?;
         Ok(Description {
             identity,
             unlogged: row.try_get(3)?,
             inexact_columns: row.try_get(5)?,
             writable_columns: row.try_get(6)?,
-            has_rules: row.try_get(7)?,
+            has_rules,
+            is_view: row.try_get(11)?,
+            key: key.into_iter().map(|(name, constant)| (escape_identifier(&name), constant)).collect(),
+            long_keys: row.try_get(9)?,
+            is_plain: row.try_get(10)? && !has_rules,
         })
     }
 }

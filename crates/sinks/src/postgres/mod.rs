@@ -8,6 +8,10 @@ mod apply;
 mod cascades;
 mod checksum;
 mod contents;
+mod long_keys;
+mod proof;
+mod references;
+mod session;
 mod table;
 mod types;
 
@@ -22,19 +26,13 @@ use tokio_postgres::{Client, Config, NoTls};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::contents::Contents;
+use self::references::References;
+use self::session::as_any_writer;
 use self::table::{Table, create_table};
 use crate::destination::{CHECK_TIME_MAX, Destination, IDLE_CHECK_INTERVAL, Receipt, Target, refusal};
 use crate::events::{Chunk, Position};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
-/// A commit must be durable before the backlog is deleted, and a frozen gateway must not hold its locks for long. The
-/// staging tables have no statistics, so the planner is kept from scanning a large table for a few keys.
-const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET TimeZone = 'UTC'; \
-    SET extra_float_digits = 3; SET bytea_output = 'hex'; \
-    SET search_path = pg_catalog; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = '20s'; \
-    SET lock_timeout = '30s'; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_seqscan = off; SET jit = off; \
-    SET default_transaction_isolation = 'read committed'; SET client_min_messages = error; SET row_security = off; \
-    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'";
 
 pub struct Postgres<'a> {
     target: &'a Target<'a>,
@@ -106,8 +104,9 @@ impl<'a> Postgres<'a> {
         let (client, connection) =
             tokio::time::timeout(CONNECT_TIME_MAX, connect).await.map_err(|_| anyhow!("it does not answer"))??;
         let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
-        client.batch_execute(SESSION_SETTINGS).await?;
+        client.batch_execute(&session::opening()).await?;
         client.batch_execute("BEGIN").await?;
+        client.batch_execute(&session::create_text_function()).await?;
 
         // Of two sinks that create the schema or `freshet_sinks` at once, one would fail. So they take turns.
         const LOCK_IF_MISSING: &str = "SELECT pg_advisory_xact_lock(hashtext('freshet_sinks')) \
@@ -189,7 +188,18 @@ impl<'a> Postgres<'a> {
         Ok(())
     }
 
+    async fn append_staged(&mut self) -> Result<()> {
+        let names = Vec::from_iter(self.tables.iter().map(|table| &*table.name));
+        for at in References::among(&self.client, &names).await?.order(names.len()) {
+            self.tables[at].append(&self.client).await?;
+        }
+        Ok(())
+    }
+
     async fn apply_staged(&mut self) -> Result<()> {
+        if !self.target.sink.settings.is_keyed() {
+            return self.append_staged().await;
+        }
         let own = Vec::from_iter(self.tables.iter().map(Table::as_own));
         let (mut changed, mut staged) = (Vec::new(), Vec::new());
         for (at, table) in self.tables.iter_mut().enumerate() {
@@ -226,7 +236,9 @@ impl Destination for Postgres<'_> {
 
     async fn commit(&mut self, position: Position) -> Result<()> {
         // The first commit takes the tables over, even if the views are empty.
-        if !self.is_in_transaction && self.target.known().commits > 0 && !self.has_changed_table().await? {
+        let is_first = self.target.known().commits == 0;
+        let may_prove = position > self.target.known().position && self.tables.iter().any(Table::awaits_proof);
+        if !self.is_in_transaction && !is_first && !may_prove && !self.has_changed_table().await? {
             return Ok(());
         }
         self.begin().await?;
@@ -234,12 +246,15 @@ impl Destination for Postgres<'_> {
         let update = format!("UPDATE {} SET sink = $1, epoch = $2, receipt = $3 WHERE table_name = $4", self.receipts);
         let mut receipt = self.target.receipt(position, Contents::default());
         self.apply_staged().await?;
-        for (view, table) in self.target.sink.views.iter().zip(&self.tables) {
+        for (view, table) in self.target.sink.views.iter().zip(&mut self.tables) {
+            if table.awaits_proof() {
+                proof::compare_with_view(self.target, &self.client, table, view, position.epoch).await?;
+            }
             receipt.destination.clone_from(&table.contents);
             let text = serde_json::to_string(&receipt)?;
             self.client.execute(&update, &[&self.target.name, &epoch, &text, &view.table_name()]).await?;
         }
-        self.client.batch_execute("COMMIT").await?;
+        self.client.batch_execute(&as_any_writer("COMMIT")).await?;
         self.is_in_transaction = false;
         self.target.advance(position, receipt.commits);
         Ok(())

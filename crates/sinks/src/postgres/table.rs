@@ -1,4 +1,4 @@
-//! One table of a sink. Changes by key are copied to a temporary staging table, and applied from there in bulk.
+//! One table of a sink. Its changes are copied to a temporary staging table, and applied from there in bulk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
@@ -6,6 +6,7 @@ use std::mem::take;
 use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
+use arrow::array::ArrayRef;
 use freshet_plan::{Column, Sink, SinkStart, Type, visible};
 use freshet_rows::value_at;
 use freshet_scalar::type_name;
@@ -15,10 +16,11 @@ use postgres_protocol::escape::escape_identifier;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use super::apply::{FoundBy, MEND_ROW, Own, Staged, apply, is_unindexed, list};
-use super::checksum::Hasher;
+use super::apply::{FoundBy, Own, Staged, apply, is_unindexed, list};
+use super::checksum::{Checksum, Hasher};
 use super::contents::{Contents, Description, is_written_by_sinks};
-use super::types::{fits, write_field, write_texts};
+use super::session::as_any_writer;
+use super::types::{fits, write_field, write_row, write_texts};
 use crate::destination::{mismatch, refusal};
 use crate::events::Chunk;
 
@@ -27,7 +29,7 @@ const COPY_BYTES: usize = 1 << 20;
 
 pub struct Table<'a> {
     /// Qualified and quoted.
-    name: String,
+    pub name: String,
     /// As [`Staged::staging`].
     staging: String,
     columns: &'a [Column],
@@ -103,21 +105,17 @@ impl<'a> Table<'a> {
         }
         table.is_new = create_table(client, &table.name, &definition).await?;
         table.check_columns(client).await?;
-        if is_keyed {
-            let Table { name, staging, .. } = &table;
-            if table.is_new {
-                // Free room lets a row be updated within its page. Without an identity, a publication would forbid updates.
-                client
-                    .batch_execute(&format!("ALTER TABLE {name} SET (fillfactor = 70), REPLICA IDENTITY FULL"))
-                    .await?;
-            }
-            let columns = list(all, |at| format!("{} AS c{at}", table.column(at)));
-            let create = format!(
-                "CREATE TEMPORARY TABLE {staging} ON COMMIT DELETE ROWS AS \
-                 SELECT {columns}, true AS is_deleted, NULL::text[] AS former FROM {name} WITH NO DATA"
-            );
-            client.batch_execute(&create).await?;
+        let Table { name, staging, .. } = &table;
+        if is_keyed && table.is_new {
+            // Free room lets a row be updated within its page. Without an identity, a publication would forbid updates.
+            client.batch_execute(&format!("ALTER TABLE {name} SET (fillfactor = 70), REPLICA IDENTITY FULL")).await?;
         }
+        let columns = list(all, |at| format!("{} AS c{at}", table.column(at)));
+        let create = format!(
+            "CREATE TEMPORARY TABLE {staging} ON COMMIT DELETE ROWS AS \
+                 SELECT {columns}, true AS is_deleted, NULL::text[] AS former FROM {name} WITH NO DATA"
+        );
+        client.batch_execute(&create).await?;
         Ok(table)
     }
 
@@ -179,7 +177,8 @@ impl<'a> Table<'a> {
     /// Runs each statement on no rows.
     pub async fn try_statements(&mut self, client: &Client) -> Result<()> {
         self.copy(client).await?;
-        self.null_patterns.extend(self.key.map(|key| vec![false; key.len()]));
+        let Some(key) = self.key else { return self.append(client).await };
+        self.null_patterns.insert(vec![false; key.len()]);
         let own = self.as_own();
         let Some(staged) = self.end_writing(client).await? else { return Ok(()) };
         let applied = apply(client, &[own], vec![staged]).await.map(drop);
@@ -256,6 +255,7 @@ impl<'a> Table<'a> {
             is_all_from_sinks,
             key: self.key_names(),
             written_columns: self.columns.iter().map(|column| column.name.clone()).collect(),
+            awaits_proof: false,
         })
     }
 
@@ -265,9 +265,27 @@ impl<'a> Table<'a> {
             Some(_) => self.read_contents(client, self.is_written_by_sinks(client).await?).await?,
             None => Contents { identity: self.description.identity.clone(), ..Contents::default() },
         };
+        found.awaits_proof = self.key.is_some() && self.has_had_snapshot && !found.is_all_from_sinks;
         found.written_columns.extend(self.contents.take().into_iter().flat_map(|earlier| earlier.written_columns));
         self.contents = Some(found);
         Ok(())
+    }
+
+    pub fn awaits_proof(&self) -> bool {
+        self.contents.as_ref().is_some_and(|contents| contents.awaits_proof)
+    }
+
+    /// The checksum that it would have with these rows of its view, and nothing else. All staged rows have been applied.
+    pub async fn checksum_of(&mut self, client: &Client, columns: &[ArrayRef], rows: usize) -> Result<Checksum> {
+        for row in 0..rows {
+            write_row(columns, &self.printed_types, row, b"\tf\n", &mut self.uncopied);
+        }
+        client.batch_execute(&format!("TRUNCATE {}", self.staging)).await?;
+        self.copy(client).await?;
+        self.has_staged = false;
+        let types = self.columns.iter().map(|it| (it.name.clone(), self.checked_types[&it.name].clone())).collect();
+        let named = list(0..self.columns.len(), |at| format!("c{at} AS {}", self.column(at)));
+        Hasher::new(&types, &self.key_names()).checksum(client, &format!("SELECT {named} FROM {}", self.staging)).await
     }
 
     /// Fails if it has been replaced, emptied or altered. The owner of a table of appended rows may do so with those, though.
@@ -320,15 +338,8 @@ impl<'a> Table<'a> {
     }
 
     fn stage(&mut self, chunk: &Chunk, row: usize, staging: Staging) {
-        let write = |row, end: &[u8], out: &mut Vec<u8>| {
-            for (column, ty) in chunk.columns.iter().zip(&self.printed_types) {
-                write_field(&value_at(column, row), *ty, out);
-                out.push(b'\t');
-            }
-            out.pop();
-            out.extend_from_slice(end);
-        };
-        let Some(key) = self.key else { return write(row, b"\n", &mut self.uncopied) };
+        let write = |row, end: &[u8], out: &mut Vec<u8>| write_row(chunk.columns, &self.printed_types, row, end, out);
+        let Some(key) = self.key else { return write(row, b"\tf\n", &mut self.uncopied) };
         let nulls = Vec::from_iter(key.iter().map(|at| chunk.columns[*at].is_null(row)));
         match staging {
             Staging::Deleted => write(row, b"\tt\n", &mut self.uncopied),
@@ -346,16 +357,8 @@ impl<'a> Table<'a> {
     }
 
     async fn copy(&mut self, client: &Client) -> Result<()> {
-        let (mut rows, pairs, all) = (take(&mut self.uncopied), take(&mut self.uncopied_pairs), 0..self.columns.len());
-        if rows.contains(&0) || pairs.contains(&0) {
-            ensure!(self.key.is_none(), "a text for {} has a NUL, which PostgreSQL can't store. {MEND_ROW}", self.name);
-            // No statement could take an event back, so this is the only way to send the later ones.
-            rows = String::from_utf8(rows)?.replace('\0', "\u{fffd}").into();
-        }
-        let target = match self.key {
-            Some(_) => format!("{} ({}, is_deleted)", self.staging, list(all, |at| format!("c{at}"))),
-            None => format!("{} ({})", self.name, list(all, |at| self.column(at))),
-        };
+        let (rows, pairs, all) = (take(&mut self.uncopied), take(&mut self.uncopied_pairs), 0..self.columns.len());
+        let target = format!("{} ({}, is_deleted)", self.staging, list(all, |at| format!("c{at}")));
         for (target, rows) in [(&target, rows)].into_iter().chain((!pairs.is_empty()).then_some((&self.staging, pairs)))
         {
             let mut copy = pin!(client.copy_in(&format!("COPY {target} FROM STDIN")).await?);
@@ -366,12 +369,28 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// `None` if nothing is left to apply. No key may have been written twice.
-    pub async fn end_writing(&mut self, client: &Client) -> Result<Option<Staged<'_>>> {
+    /// Tells whether the transaction has staged anything.
+    async fn end_staging(&mut self, client: &Client) -> Result<bool> {
         if !self.uncopied.is_empty() || !self.uncopied_pairs.is_empty() {
             self.copy(client).await?;
         }
-        let (replaces_rows, has_staged) = (take(&mut self.replaces_rows), take(&mut self.has_staged));
+        Ok(take(&mut self.has_staged))
+    }
+
+    /// Adds the staged rows to a table without a key. `COPY` would run none of its rules.
+    pub async fn append(&mut self, client: &Client) -> Result<()> {
+        if self.end_staging(client).await? {
+            let (Table { name, staging, .. }, all) = (&*self, 0..self.columns.len());
+            let (names, values) = (list(all.clone(), |at| self.column(at)), list(all, |at| format!("c{at}")));
+            let insert = format!("INSERT INTO {name} ({names}) OVERRIDING SYSTEM VALUE SELECT {values} FROM {staging}");
+            client.batch_execute(&as_any_writer(&insert)).await?;
+        }
+        Ok(())
+    }
+
+    /// `None` if nothing is left to apply. No key may have been written twice.
+    pub async fn end_writing(&mut self, client: &Client) -> Result<Option<Staged<'_>>> {
+        let (replaces_rows, has_staged) = (take(&mut self.replaces_rows), self.end_staging(client).await?);
         let (null_patterns, lost_columns) = (take(&mut self.null_patterns), take(&mut self.lost_columns));
         let Some(key) = self.key.filter(|_| has_staged || replaces_rows) else { return Ok(None) };
         let mut staged = Staged {

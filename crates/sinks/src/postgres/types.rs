@@ -1,6 +1,8 @@
 //! Which of PostgreSQL's types can hold a view's values, and how those are written. Types have `format_type`'s names.
 
+use arrow::array::ArrayRef;
 use freshet_plan::{Type, Value};
+use freshet_rows::value_at;
 use freshet_scalar::{print, type_name};
 
 pub fn is_text(ty: &str) -> bool {
@@ -12,12 +14,33 @@ pub fn is_number(ty: &str) -> bool {
     ty.starts_with("numeric") && !ty.ends_with("[]") || ["smallint", "integer", "bigint"].contains(&ty)
 }
 
+/// PostgreSQL stores no NUL. In its place comes U+FFFD, followed by this noncharacter.
+const NUL_MARK: char = '\u{fdd0}';
+
+/// Different texts stay different: the marks that follow a NUL or U+FFFD anyway are doubled, so only a NUL has an odd number.
+fn without_nul(text: String) -> String {
+    if !text.contains('\0') && !text.contains(NUL_MARK) {
+        return text;
+    }
+    let (mut stored, mut doubles_marks) = (String::new(), false);
+    for character in text.chars() {
+        match character {
+            '\0' => stored.extend([char::REPLACEMENT_CHARACTER, NUL_MARK]),
+            NUL_MARK if doubles_marks => stored.extend([NUL_MARK; 2]),
+            _ => stored.push(character),
+        }
+        doubles_marks =
+            matches!(character, '\0' | char::REPLACEMENT_CHARACTER) || doubles_marks && character == NUL_MARK;
+    }
+    stored
+}
+
 /// In the text format of `COPY`.
 pub fn write_field(value: &Value, ty: Type, out: &mut Vec<u8>) {
     if *value == Value::Null {
         return out.extend_from_slice(br"\N");
     }
-    for byte in print(value, ty).bytes() {
+    for byte in without_nul(print(value, ty)).bytes() {
         match byte {
             b'\\' => out.extend_from_slice(br"\\"),
             b'\t' => out.extend_from_slice(br"\t"),
@@ -26,6 +49,16 @@ pub fn write_field(value: &Value, ty: Type, out: &mut Vec<u8>) {
             _ => out.push(byte),
         }
     }
+}
+
+/// As [`write_field`], for one row of the columns that have a type, followed by `end`.
+pub fn write_row(columns: &[ArrayRef], types: &[Type], row: usize, end: &[u8], out: &mut Vec<u8>) {
+    for (column, ty) in columns.iter().zip(types) {
+        write_field(&value_at(column, row), *ty, out);
+        out.push(b'\t');
+    }
+    out.pop();
+    out.extend_from_slice(end);
 }
 
 /// As [`write_field`], for a `text[]` with the texts of these values.

@@ -1,5 +1,6 @@
 """Checks of sinks whose destinations hold others' rows, or change under them. Usage: sink_destinations.py BINARY CHECK"""
 
+import hashlib
 import json
 import os
 import shutil
@@ -14,6 +15,7 @@ from sinks import (
     Registry,
     cluster_with,
     comes_to,
+    create_all_types,
     equal,
     postgres_options,
     refused,
@@ -307,17 +309,106 @@ def narrowed_column():
 
 
 def unstorable_values():
+    """Keys with a NUL, and long ones that do and do not compress, go through every kind of change and a second snapshot."""
     with Postgres() as server, cluster_with(workers=1) as cluster:
-        counts = "CREATE OR REPLACE MATERIALIZED VIEW w AS SELECT {} AS line, count(*) FROM log GROUP BY 1"
-        cluster.run("CREATE TABLE log (line TEXT);" + counts.format("line"))
-        send(cluster, *(f"CREATE SINK {it} FROM w WITH ({postgres_options(server, it)}, emit = '{it}')" for it in ("inserts", "changes")))
-        clean = r"regexp_replace(line, '\x00', '', 'g')"
-        for line, words, mended in [("a\0b", "has a NUL", clean), ("z" + os.urandom(3000).hex(), "too long", f"left({clean}, 600)")]:
-            equal(cluster.send("log", [{"line": line}])[0], 200)
-            comes_to(cluster, "changes", "waiting", words)
-            send(cluster, counts.format(mended))
-        equal(server.sql("SELECT length(line) FROM changes.w ORDER BY 1").split(), ["2", "600"])
-        equal(server.sql(r"SELECT count(*) FROM inserts.w WHERE line = U&'a\FFFDb'"), "1")
+        def is_equal_after(*statements):
+            send(cluster, *statements)
+            rows = "SELECT md5({}) || '|' || coalesce(g, -1) || '|' || total FROM {}w"
+            as_stored = "".join(f"WHEN md5(line) = '{hashlib.md5(line.encode()).hexdigest()}' THEN '{it}' " for line, it in stored.items())
+            equal(sorted(server.sql(rows.format("line", "changes.")).split()), sorted(it for [it] in cluster.run(rows.format(f"CASE {as_stored} ELSE line END", ""))))
+
+        stored = {"a\0": "a\ufffd\ufdd0", "a\ufffd": "a\ufffd", "a\ufffd\ufdd0": "a\ufffd\ufdd0\ufdd0", "\ufdd0": "\ufdd0"}
+        lines = [*stored, os.urandom(3000).hex(), os.urandom(1250).hex(), os.urandom(30_000).hex(), "z" * 9000]
+        create = f"CREATE SINK {{0}} FROM w WITH ({postgres_options(server, '{0}')}, emit = '{{0}}')"
+        cluster.run("""CREATE TABLE log (id INT PRIMARY KEY, line TEXT, g INT, n INT);
+            CREATE MATERIALIZED VIEW w AS SELECT line, g, sum(n) AS total FROM log GROUP BY 1, 2""")
+        is_equal_after(create.format("inserts"), create.format("changes"), f"INSERT INTO log VALUES (99, '{lines[5]}', 1, 1)")
+        rows = [{"id": id, "line": lines[id // 2], "g": id % 2 or None, "n": id} for id in range(2 * len(lines))]
+        equal(cluster.send("log", rows)[0], 200)
+        is_equal_after()
+        is_equal_after("UPDATE log SET n = n + 1")
+        is_equal_after("DROP SINK changes", "UPDATE log SET n = 7; DELETE FROM log WHERE id = 9", create.format("changes"))
+        is_equal_after("DELETE FROM log")
+        equal(server.sql(r"SELECT count(*), count(*) FILTER (WHERE line = U&'a\FFFD\FDD0') FROM inserts.w"), "16|2")
+
+        # The row would escape this constraint.
+        server.sql("ALTER TABLE changes.w ADD UNIQUE (total)")
+        equal(cluster.send("log", rows[9:10])[0], 200)
+        comes_to(cluster, "changes", "waiting", "too long")
+        is_equal_after("UPDATE log SET line = left(line, 600)")
+
+
+def keys_beside_triggers():
+    """A line's trigger stamps its order, so each table has its own statements. The referring table is listed first."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK s FROM lines, v WITH ({postgres_options(server)})"
+        send(cluster, "CREATE TABLE u (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW lines AS TABLE u", create)
+        server.sql("""ALTER TABLE v ADD touched BOOL, ADD UNIQUE (n); ALTER TABLE lines ADD FOREIGN KEY (n) REFERENCES v (id);
+            CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS
+                'BEGIN UPDATE public.v SET touched = NULL WHERE id IN (new.n, old.n); RETURN coalesce(new, old); END';
+            CREATE TRIGGER touch BEFORE INSERT OR DELETE ON lines FOR EACH ROW EXECUTE FUNCTION touch()""")
+        for statements in [
+            ["INSERT INTO t VALUES (1, 1)"],
+            ["INSERT INTO t VALUES (1, 11), (2, 2), (3, 3); INSERT INTO u VALUES (1, 1), (2, 2), (3, 3)"],
+            # A line moves from an order that goes to a new one, which takes the unique value of another that goes.
+            ["DELETE FROM t WHERE id > 1; DELETE FROM u WHERE id = 3; INSERT INTO t VALUES (1, 12), (4, 3); INSERT INTO u VALUES (2, 4), (5, 1)"],
+            ["DROP SINK s", "DELETE FROM t WHERE id = 4; INSERT INTO t VALUES (6, 6); INSERT INTO u VALUES (2, 6)", create],
+        ]:
+            send(cluster, *statements)
+            for view in ("v", "lines"):
+                query = f"SELECT id, n FROM {view} ORDER BY id"
+                equal(server.sql(query).split(), [f"{id}|{n}" for id, n in cluster.run(query)])
+
+
+def occupied_row():
+    """Each view can have only one row, and its table's key gives that row's place to one of the user's."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        server.sql("""CREATE TABLE one (id INT PRIMARY KEY, n INT, remark TEXT); INSERT INTO one VALUES (1, 0, 'mine'), (9, 9, 'mine');
+            CREATE TABLE total (single BOOL PRIMARY KEY DEFAULT true, count BIGINT); INSERT INTO total VALUES (true, 77)""")
+        send(cluster, "INSERT INTO t VALUES (1, 1)", f"""CREATE MATERIALIZED VIEW one AS SELECT id, n FROM t WHERE id = 1;
+            CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t;
+            CREATE SINK s FROM one, total WITH ({postgres_options(server)}, snapshot = false)""")
+        for statement, rows in {
+            "INSERT INTO t VALUES (1, 2), (2, 2)": "1|2|mine 9|9|mine t|2",
+            "DELETE FROM t": "9|9|mine t|0",
+            "INSERT INTO t VALUES (1, 9)": "1|9| 9|9|mine t|1",
+        }.items():
+            send(cluster, statement)
+            equal(server.sql("TABLE one ORDER BY 1; TABLE total").split(), rows.split())
+
+
+def other_settings():
+    """The sink writes under the database's settings, and must still know its rows afterwards."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        settings = ["TimeZone = 'America/Chicago'", "DateStyle = 'German'", "IntervalStyle = 'sql_standard'", "bytea_output = 'escape'"]
+        server.sql(";".join(f"ALTER ROLE ALL SET {it}" for it in settings))
+        create_all_types(cluster)
+        create = f"CREATE SINK s FROM all_types, one WITH ({postgres_options(server)})"
+        send(cluster, "CREATE MATERIALIZED VIEW one AS SELECT * FROM typed WHERE id = 1", create)
+        send(cluster, "UPDATE typed SET c1 = 7")
+        equal(server.sql("SELECT c1 FROM one"), "7")
+        send(cluster, "DROP SINK s", create)
+
+
+def receipt_without_contents():
+    """Such are those of format 3. Only a table that holds nothing but its view's rows counts as the sink's again."""
+    changes = {"untouched": "", "added_to": "INSERT INTO {0} VALUES (9, 9)", "annotated": "ALTER TABLE {0} ADD note TEXT DEFAULT 'mine'"}
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        create = f"CREATE SINK {{0}} FROM {{0}} WITH ({postgres_options(server)})"
+        send(cluster, "INSERT INTO t VALUES (1, 1), (2, NULL)", *(f"CREATE MATERIALIZED VIEW {it} AS TABLE t; {create.format(it)}" for it in changes))
+        server.sql(";".join(change.format(name) for name, change in changes.items()))
+        server.sql("UPDATE freshet_sinks SET receipt = receipt::jsonb - 'destination'")
+
+        def are_compared():
+            send(cluster, "UPDATE t SET n = n + 1")
+            return server.sql("SELECT DISTINCT receipt::jsonb #> '{destination,awaits_proof}' FROM freshet_sinks") == "false"
+
+        assert until(are_compared, 90)
+        cluster.run("".join(f"DROP SINK {it};" for it in changes) + "DELETE FROM t WHERE id = 1")
+        for name in ("added_to", "annotated"):
+            refused(cluster, create.format(name), "55000", "would delete")
+        send(cluster, create.format("untouched"))
+        equal(server.sql("TABLE untouched"), "2|")
 
 
 def ruled_tables():
