@@ -73,6 +73,22 @@
   {% endcall %}
 {% endmacro %}
 
+{#- A later model of the same run would make such a sink anew, and nobody would see that its backlog was gone. -#}
+{% macro freshet_check_drop_spares_sinks(relation) %}
+  {% set before = run_query('show sinks').columns[0].values() %}
+  {% if not before %} {{ return('') }} {% endif %}
+  {% call statement('trial') %}
+    savepoint trial; drop {{ relation.type | replace('_', ' ') }} {{ relation }} cascade
+  {% endcall %}
+  {% set lost = before | reject('in', run_query('show sinks').columns[0].values()) | list %}
+  {% call statement('trial') %} rollback to trial {% endcall %}
+  {% if lost %}
+    {{ exceptions.raise_compiler_error(
+      relation ~ ' must be dropped with its readers, which would drop the sink ' ~ lost | join(' and ') ~
+      ' and lose changes. Drop that sink yourself first, or swap a schema in.') }}
+  {% endif %}
+{% endmacro %}
+
 {% macro freshet_is_on(relation) -%}
   schemaname = {{ freshet_literal(relation.schema) }} and tablename = {{ freshet_literal(relation.identifier) }}
 {%- endmacro %}

@@ -38,6 +38,7 @@
   {% if config.get('contract').enforced %}
     {{ get_assert_columns_equivalent(sql) }}
   {% endif %}
+  {% if existing is not none and existing.type != kind %} {% do freshet_check_drop_spares_sinks(existing) %} {% endif %}
   {% set replacement %}
     {{ config.get('sql_header') or '' }}
     {% if existing is not none and existing.type != kind %}
