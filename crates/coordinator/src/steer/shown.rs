@@ -3,6 +3,7 @@
 //! Screens show an epoch as soon as it is computed, but a stop begins a generation from the last checkpoint. A sink is due
 //! the epochs in between. So the replay computes its views once more, up to the first epoch that no screen can have shown.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::backlog::OwedToSinks;
@@ -32,6 +33,9 @@ pub struct Shown {
     pub unfinished: Epoch,
     /// Since when all members have been working on that one.
     working: Option<(Generation, Epoch, Instant)>,
+    /// The last generation that had workers, and the newest epoch that it has finished. It goes on while the leader logs
+    /// the team's reopening, and its workers tell how far they have come when they call back.
+    staffed: Option<(Arc<Members>, Epoch)>,
 }
 
 impl Shown {
@@ -42,11 +46,28 @@ impl Shown {
 
     /// For a team that goes on from this one's checkpoint.
     pub fn handed_on(&self) -> Shown {
-        Shown { upto: self.upto, inherited: self.inherited, ..Shown::default() }
+        Shown { upto: self.upto, inherited: self.inherited, staffed: self.staffed.clone(), ..Shown::default() }
+    }
+
+    fn follow_staffed(&mut self, roster: &Roster, ledger: &ReplicaLedger) {
+        let members = ledger.members;
+        // A fork is handed its parent's.
+        self.staffed.take_if(|(it, _)| it.workers[0].replica != *ledger.id);
+        if !members.workers.is_empty()
+            && self.staffed.as_ref().is_none_or(|(it, _)| it.generation != members.generation)
+        {
+            self.staffed = Some((Arc::clone(members), Epoch(0)));
+        }
+        if let Some((members, finished)) = &mut self.staffed {
+            let done = roster.progress(members).map(|progress| progress?.done).min().flatten();
+            *finished = done.unwrap_or_default().max(*finished);
+            self.upto = self.upto.max(*finished);
+        }
     }
 
     pub fn observe(&mut self, now: Instant, roster: &Roster, ledger: &ReplicaLedger, computed: Epoch, sent: Epoch) {
         let members = ledger.members;
+        self.follow_staffed(roster, ledger);
         let has_halted = |it: &&Progress| it.fault.as_ref().is_some_and(Fault::has_halted_the_engine);
         let halted = roster.progress(members).flatten().filter(has_halted).filter_map(|it| it.done).min();
         self.upto = self.upto.max(computed);
@@ -89,9 +110,24 @@ impl Shown {
         (self.standstill(now) > UNPROVEN_EPOCH_MAX).then(|| self.first_unproven())
     }
 
+    /// Puts off the stops of a reopening, if epochs have finished since it was decided.
+    fn spare_late_epochs(&self, members: &mut Members, ledger: &ReplicaLedger) {
+        let Some((former, finished)) = self.staffed.as_ref().filter(|(_, it)| *it > ledger.checkpoint.epoch) else {
+            return;
+        };
+        for stop in ledger.members.stopped.iter().filter(|stop| !former.has_stopped(stop.view)) {
+            if !members.stopped_since.spares(stop.view, *finished) {
+                members.stopped_since.defer(stop.view, ledger.onset(finished.next()));
+            }
+        }
+    }
+
     /// Puts off these stops of a new generation. One that is repeated has been in the way of the replay, and comes sooner.
     pub fn defer(&self, stopped: &[ViewId], members: &mut Members, ledger: &ReplicaLedger) {
         let before = ledger.members;
+        if before.workers.is_empty() {
+            self.spare_late_epochs(members, ledger);
+        }
         for &id in stopped {
             let is_repeated = before.has_stopped(id) || before.stopped_tables.iter().any(|stop| stop.table.0 == id.0);
             let from = match is_repeated {
@@ -105,6 +141,59 @@ impl Shown {
                 None if is_repeated => members.stopped_since.hold_throughout(id),
                 None => {}
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::Peer;
+    use freshet_protocol::control::Identity;
+    use freshet_protocol::results::Failure;
+    use freshet_protocol::team::Replica;
+    use freshet_protocol::work::Work;
+
+    use super::*;
+    use crate::log::{Entry, Ledger, Record, ReplicaRecord, Seal};
+
+    fn apply(ledger: &mut Ledger, records: Vec<Record>) {
+        ledger.apply(&Entry { term: ledger.term, leader: ledger.leader.clone(), nonce: 0, follows: None, records });
+    }
+
+    #[test]
+    fn an_epoch_that_finishes_while_its_stop_is_being_logged_is_spared() {
+        for (done, spared) in [([3, 3], 3), ([3, 1], 1)] {
+            let (now, id, view, generation) = (Instant::now(), Replica::default(), ViewId(1), Generation(1));
+            let worker = |name: &str| Identity {
+                name: name.into(),
+                address: name.into(),
+                replica: id.clone(),
+                incarnation: 1,
+                threads: 1,
+                memory_budget: 0,
+            };
+            let (mut ledger, workers) = (Ledger::default(), ["a", "b"].map(worker));
+            let observe = |shown: &mut Shown, ledger: &Ledger, done: [u64; 2]| {
+                let mut roster = Roster::new(Duration::from_secs(60), now);
+                for ((worker, done), peer) in workers.iter().zip(done).zip(0..) {
+                    let progress = Progress { generation, done: Some(Epoch(done)), ..Progress::default() };
+                    roster.hello(now, Peer::Accepted(peer), worker.clone(), progress);
+                }
+                shown.observe(now, &roster, &ledger.replica(&id), Epoch(0), Epoch(0));
+            };
+            let seal = |epoch| Seal { work: Work { epoch: Epoch(epoch), ..Work::default() }.into(), ..Seal::default() };
+            apply(&mut ledger, (1..=5).map(seal).map(Record::Seal).collect());
+            let members = Members { generation, workers: workers.to_vec(), ..Members::default() };
+            apply(&mut ledger, vec![Record::Replica(id.clone(), ReplicaRecord::Members(members.into()))]);
+            let mut shown = Shown::default();
+            observe(&mut shown, &ledger, [1, 1]);
+
+            let stop = ReplicaRecord::Reopened(vec![Failure::out_of_memory(view)], shown.first_unshown());
+            apply(&mut ledger, vec![Record::Replica(id.clone(), stop)]);
+            let (mut shown, mut next) = (shown.handed_on(), ledger.replica(&id).members.vacated());
+            observe(&mut shown, &ledger, done);
+            shown.defer(&[], &mut next, &ledger.replica(&id));
+            assert_eq!(Vec::from_iter(next.stopped_since.epochs()), [Epoch(spared + 1)]);
         }
     }
 }
