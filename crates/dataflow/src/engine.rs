@@ -428,7 +428,7 @@ impl Engine for Dataflow {
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
             Question::Keep { .. } => Reply::Kept,
             &Question::Backlog { id, epoch, asked } => {
-                Reply::Backlog(crate::backlog::answer(&mut self.lanes, id, epoch, asked))
+                Reply::Backlog(crate::backlog::answer(&mut self.lanes, &self.team, id, epoch, asked))
             }
             &Question::KeepChanges { view, epoch } => answer::keep_changes(&mut self.lanes, view, epoch),
             Question::Profile { .. } => Reply::Profile(meter::profile(&self.lanes)),

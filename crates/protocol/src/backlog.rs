@@ -17,7 +17,8 @@ pub struct BacklogId(pub u32);
 /// A [fork](crate::fork)'s copy of a backlog. The fork stays open, and keeps what it has saved, until the sink is past that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkedBacklog {
-    /// Up to this epoch it equals the first team's backlog. No team deletes a later one while the copy is listed.
+    /// Up to this epoch it equals the first team's backlog. No team deletes a later one while the copy is listed, but
+    /// the fork nets those that have been sent.
     pub base: Epoch,
     /// Whether the fork has the sink's view, or one that is staged to replace that.
     pub has_view: bool,

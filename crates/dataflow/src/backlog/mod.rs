@@ -129,6 +129,8 @@ struct Backlog {
     newest: Epoch,
     /// As a gateway last said.
     sent: Epoch,
+    /// A fork must keep what follows its base, so `sent` stops there. But up to this epoch only the net change is needed.
+    netted: Epoch,
     /// The position of the owned vnode to delete from next, and how many of them may still have entries up to `sent`.
     deleting: usize,
     undeleted: usize,
@@ -164,6 +166,7 @@ impl Backlogs {
                 compared: 0,
                 newest: epoch,
                 sent: Epoch(0),
+                netted: Epoch(0),
                 deleting: 0,
                 undeleted: 0,
                 added_bytes: 0,
@@ -382,7 +385,14 @@ impl Backlog {
         };
         let mut queues = Queues::open(state.tables(node_of_rows(self.id), epoch));
         while self.undeleted > 0 && queues.delete(owned[self.deleting], self.sent, &mut take_room) {
+            // A difference that is due is worked out from the changes of single epochs.
+            let vnode = owned[self.deleting];
+            let may_net = self.netted > self.sent && self.following.due_in(&queues.head(vnode)).is_none();
+            let netted_bytes = may_net.then(|| queues.net(vnode, self.netted.min(Epoch(epoch.0 - 1)))).flatten();
             (self.deleting, self.undeleted) = ((self.deleting + 1) % owned.len(), self.undeleted - 1);
+            if netted_bytes.is_some_and(|bytes| !take_room(bytes)) {
+                break;
+            }
         }
     }
 }

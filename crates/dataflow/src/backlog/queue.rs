@@ -1,6 +1,7 @@
 //! The stored form of a backlog: for each vnode, queues of entries in the order of their epochs.
 
 use freshet_protocol::{Epoch, Timestamp, Vnode};
+use freshet_rows::Changes;
 use freshet_state::{Key, Map, Tables, Update};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,7 @@ pub const KINDS: [Kind; 2] = [Kind::Changes, Kind::Differences];
 #[derive(Default, Serialize, Deserialize)]
 pub struct Head {
     ends: [Ends; 2],
-    /// The newest epoch of which an entry has been deleted.
+    /// The newest epoch of which an entry has been deleted, or [netted](Queues::net) with others.
     pub deleted: Epoch,
     /// The newest epoch whose difference has been worked out.
     pub compared: Epoch,
@@ -92,13 +93,43 @@ impl<'a> Queues<'a> {
         let mut head = self.head(vnode);
         let ends = &mut head.ends[kind as usize];
         let label = Label { epoch, time, start: ends.bytes, end: ends.bytes + rows.len() as u64 };
-        let (name, is_inline) = (name(kind, ends.next), rows.len() <= INLINE_BYTES_MAX);
-        put(&mut self.labels, Key::new(vnode, &name), &label, if is_inline { rows } else { &[] });
-        if !is_inline {
-            self.rows.put(Key::new(vnode, &name), rows);
-        }
+        self.put_entry(Key::new(vnode, &name(kind, ends.next)), &label, rows);
         (ends.next, ends.bytes) = (ends.next + 1, label.end);
         self.set_head(vnode, &head);
+    }
+
+    fn put_entry(&mut self, key: Key, label: &Label, rows: &[u8]) {
+        put(&mut self.labels, key, label, if label.is_inline() { rows } else { &[] });
+        if !label.is_inline() {
+            self.rows.put(key, rows);
+        }
+    }
+
+    fn remove_entry(&mut self, key: Key, label: &Label) {
+        self.labels.remove(key);
+        if !label.is_inline() {
+            self.rows.remove(key);
+        }
+    }
+
+    /// Puts one entry in place of a vnode's changes up to an epoch, and gives the size that they had. It waits until the
+    /// oldest is at most half of that, so that it copies no more than twice what is pushed.
+    pub fn net(&mut self, vnode: Vnode, upto: Epoch) -> Option<usize> {
+        let (mut head, kind) = (self.head(vnode), Kind::Changes);
+        let Ends { first, next, .. } = head.ends[kind as usize];
+        let end = self.after(vnode, &head, kind, upto).next().map_or(next, |(number, _)| number);
+        let last = end.checked_sub(1).filter(|last| *last > first)?;
+        let [oldest, newest] = [first, last].map(|number| self.label(vnode, kind, number));
+        let bytes = Some(newest.end - oldest.start).filter(|bytes| *bytes >= 2 * oldest.bytes())?;
+        let net = Changes::net((first..end).flat_map(|number| Changes::read(self.rows(vnode, kind, number))));
+        for number in first..end {
+            self.remove_entry(Key::new(vnode, &name(kind, number)), &self.label(vnode, kind, number));
+        }
+        let label = Label { start: newest.end - net.as_bytes().len() as u64, ..newest };
+        self.put_entry(Key::new(vnode, &name(kind, last)), &label, net.as_bytes());
+        (head.ends[kind as usize].first, head.deleted) = (last, head.deleted.max(label.epoch));
+        self.set_head(vnode, &head);
+        Some(bytes as usize)
     }
 
     fn label(&self, vnode: Vnode, kind: Kind, number: u64) -> Label {
@@ -140,10 +171,7 @@ impl<'a> Queues<'a> {
                 if label.epoch > upto {
                     break;
                 }
-                self.labels.remove(Key::new(vnode, &name(kind, ends.first)));
-                if !label.is_inline() {
-                    self.rows.remove(Key::new(vnode, &name(kind, ends.first)));
-                }
+                self.remove_entry(Key::new(vnode, &name(kind, ends.first)), &label);
                 (ends.first, head.deleted, has_changed) = (ends.first + 1, head.deleted.max(label.epoch), true);
                 has_room = may_go_on(label.bytes() as usize);
             }
@@ -175,5 +203,33 @@ impl Head {
     /// The size of an entry and of all that follow it.
     pub fn bytes_from(&self, kind: Kind, label: &Label) -> u64 {
         self.ends[kind as usize].bytes - label.start
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::NodeId;
+    use freshet_state::State;
+
+    use super::*;
+
+    #[test]
+    fn a_netted_queue_stays_small_and_keeps_its_sum_and_its_unsent_epochs() {
+        let (mut state, vnode) = (State::default(), Vnode(7));
+        let row = |epoch: u64| epoch.to_be_bytes().repeat(1 + epoch as usize % 90);
+        for epoch in 4..1000 {
+            let mut queues = Queues::open(state.tables(NodeId(1), Epoch(epoch)));
+            let change = Changes::net([(&row(epoch - 1)[..], -1), (&row(epoch)[..], 1)].into_iter());
+            queues.push(vnode, Kind::Changes, (Epoch(epoch), Timestamp(0)), change.as_bytes());
+            queues.net(vnode, Epoch(epoch - 3));
+
+            let head = queues.head(vnode);
+            let entries = Vec::from_iter(queues.after(vnode, &head, Kind::Changes, Epoch(0)));
+            assert!(head.bytes_from(Kind::Changes, &entries[0].1) < 10_000);
+            let unsent = entries.iter().map(|(_, label)| label.epoch.0).filter(|at| *at > epoch - 3);
+            assert!(unsent.eq((epoch - 2).max(4)..=epoch) && head.deleted.0 <= epoch - 3);
+            let all = entries.iter().flat_map(|(number, _)| Changes::read(queues.rows(vnode, Kind::Changes, *number)));
+            assert!(Changes::net(all.chain([(&row(3)[..], 1), (&row(epoch)[..], -1)])).is_empty());
+        }
     }
 }

@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use freshet_plan::SinkView;
 use freshet_protocol::backlog::{BacklogEpochs, BacklogId, BacklogPage, BacklogQuestion, BacklogReply, Survey};
-use freshet_protocol::{Epoch, Vnode};
+use freshet_protocol::{Epoch, TeamId, Vnode};
 use freshet_rows::Changes;
 
 use super::gaps::Gaps;
@@ -23,7 +24,13 @@ const ENTRY_REPLY_BYTES: u64 = 20;
 /// A vnode's changes are netted on the way whenever they have doubled, and are at least this large.
 const UNNETTED_BYTES_MIN: usize = 1 << 20;
 
-pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: BacklogQuestion) -> BacklogReply {
+pub fn answer(
+    lanes: &mut [Lane],
+    team: &TeamId,
+    id: BacklogId,
+    epoch: Epoch,
+    question: BacklogQuestion,
+) -> BacklogReply {
     let catalog = lanes[0].catalog.clone();
     let Some((_, view)) = catalog.sinks.followed().find(|(_, view)| view.backlog == id) else {
         return BacklogReply::NotReady;
@@ -38,19 +45,23 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
     | BacklogQuestion::Page { after, .. }
     | BacklogQuestion::Doubts { after, .. }) = question;
     let sent = match question {
-        BacklogQuestion::Survey { sent, newest_fork, .. } if newest_fork <= catalog.pools.teams.adopted => {
-            view.forks.values().map(|fork| fork.base).fold(sent, Epoch::min)
-        }
+        BacklogQuestion::Survey { sent, newest_fork, .. } if newest_fork <= catalog.pools.teams.adopted => sent,
         _ => Epoch(0),
     };
+    let oldest_base = view.forks.values().map(|fork| fork.base).min();
+    // Every hop that reads this copy then does so from there, and up to an epoch that has yet to be passed.
+    let netted_from = view.forks.get(team).map(|own| own.base).filter(|base| Some(*base) == oldest_base);
+    let netted = netted_from.filter(|base| *base < sent).map_or(Epoch(0), |_| sent);
+    let sent = oldest_base.map_or(sent, |base| base.min(sent));
     for lane in lanes.iter_mut() {
         let Backlogs { all, owned, .. } = lane.circuit.backlogs.get_mut();
         let Some(backlog) = all.iter_mut().find(|backlog| backlog.id == id) else { continue };
         if after < backlog.sent {
             return BacklogReply::Sent;
         }
-        if sent > backlog.sent {
-            (backlog.sent, backlog.undeleted) = (sent, owned.len());
+        if sent > backlog.sent || netted > backlog.netted {
+            (backlog.sent, backlog.netted) = (backlog.sent.max(sent), backlog.netted.max(netted));
+            backlog.undeleted = owned.len();
         }
     }
     let reply = match question {
@@ -65,7 +76,8 @@ pub fn answer(lanes: &mut [Lane], id: BacklogId, epoch: Epoch, question: Backlog
         }
         BacklogQuestion::Page { upto, from, until, bytes_max, is_whole, .. } => {
             let following = if is_whole { Following { unwanted_snapshot: Epoch(0), ..following } } else { following };
-            Reader::open(lanes, id, epoch, following, after).page(upto, from, until, bytes_max)
+            let deleted_max = if is_whole && netted_from == Some(after) { upto } else { after };
+            Reader::open(lanes, id, epoch, following, after).page(upto, from..until, bytes_max, deleted_max)
         }
         BacklogQuestion::Doubts { upto, .. } if lanes[0].owned[HOME.index()] => {
             Gaps::open(lanes[0].state.tables(node_of_gaps(id), epoch)).doubts(after, upto).map(BacklogReply::Doubts)
@@ -174,14 +186,15 @@ impl<'a> Reader<'a> {
         Some(BacklogEpochs { entries: entries.collect(), next })
     }
 
-    fn page(&self, upto: Epoch, from: Vnode, until: Vnode, bytes_max: u64) -> Option<BacklogReply> {
+    /// `deleted_max` is the newest [`Head::deleted`] with which the page is still whole.
+    fn page(&self, upto: Epoch, vnodes: Range<Vnode>, bytes_max: u64, deleted_max: Epoch) -> Option<BacklogReply> {
         let (mut page, mut bytes) = (BacklogPage::default(), 0);
-        for (vnode, queues) in self.vnodes(from).take_while(|(vnode, _)| *vnode < until) {
+        for (vnode, queues) in self.vnodes(vnodes.start).take_while(|(vnode, _)| *vnode < vnodes.end) {
             if bytes > bytes_max {
                 page.next = Some(vnode);
                 break;
             }
-            let head = Some(queues.head(vnode)).filter(|head| head.deleted <= self.after)?;
+            let head = Some(queues.head(vnode)).filter(|head| head.deleted <= deleted_max)?;
             if self.due_in(&head).is_some_and(|switch| switch.epoch <= upto) {
                 return Some(BacklogReply::NotReady);
             }

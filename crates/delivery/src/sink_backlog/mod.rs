@@ -164,7 +164,7 @@ impl Backlogs {
             }
             let first = self.survey_team(&self.team, view.backlog, asked).await?;
             let forks = first.survey.forks.iter().filter(|_| !first.survey.gaps.is_empty());
-            let forks = join_all(forks.map(|(fork, copy)| self.survey_fork(fork, copy, view.backlog, after))).await;
+            let forks = join_all(forks.map(|(fork, copy)| self.survey_fork(fork, copy, view.backlog, asked))).await;
             let (lacks_forks, mut holders) = (forks.iter().any(Option::is_none), vec![first]);
             let mut has_lost_fork = false;
             for fork in forks.into_iter().flatten() {
@@ -194,7 +194,7 @@ impl Backlogs {
         let mut spent = Vec::new();
         for view in &self.views {
             for (fork, copy) in view.forks.iter().filter(|(_, copy)| !copy.has_view) {
-                let is_spent = match self.survey_fork(fork, copy, view.backlog, sent).await {
+                let is_spent = match self.survey_fork(fork, copy, view.backlog, only_survey(sent)).await {
                     Some(Ok(it)) => {
                         it.survey.forks.get(fork).is_some_and(|reached| !reached.has_view)
                             && it.gap_at(sent).is_some_and(|gap| gap.end.is_none())
@@ -218,9 +218,9 @@ impl Backlogs {
         fork: &TeamId,
         copy: &ForkedBacklog,
         id: BacklogId,
-        after: Epoch,
+        asked: BacklogQuestion,
     ) -> Option<Result<Holder, BacklogError>> {
-        match timeout(FORK_WAIT_MAX, self.survey_team(fork, id, only_survey(after))).await.ok()? {
+        match timeout(FORK_WAIT_MAX, self.survey_team(fork, id, asked)).await.ok()? {
             Err(BacklogError::ForkClosed) => None,
             surveyed => Some(surveyed.map(|holder| Holder { base: Some(copy.base), ..holder })),
         }
