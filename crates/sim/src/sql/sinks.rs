@@ -41,6 +41,8 @@ pub(super) struct Received {
     /// By the last epoch of their span.
     changes: BTreeMap<Epoch, Changes>,
     gaps: BTreeMap<Epoch, Gap>,
+    /// The first epoch of each `RESUME`. If a stop has spared all before that, its gap has only the view's backfill.
+    resumes: BTreeSet<Epoch>,
 }
 
 impl Received {
@@ -71,6 +73,7 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
     }
     let (sinks, last, are_read) = (client.catalog.sinks.by_name.clone(), Cell::new(None), Cell::new(false));
     let (mut shown, mut doomed, mut at_risk, mut saved) = (Vec::new(), BTreeSet::new(), Vec::new(), Epoch(0));
+    let mut resumes = BTreeSet::new();
     let change = async {
         while world.is_stormy() {
             client.write().await;
@@ -88,7 +91,7 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
                     }
                     world.recorder.history().doomed = Some((Default::default(), id))
                 }
-                (1, _) if has_stops => _ = client.resume().await,
+                (1, _) if has_stops => resumes.extend((client.resume().await > 0).then_some(client.catalog_since)),
                 (0, _) => _ = client.replace_view().await,
                 (1, _) => _ = client.swap_in("TRUNCATE moves", |tables| tables.moves.clear()).await,
                 (2, _) if !has_stops => client.rename_twin_to_by_zone().await,
@@ -103,14 +106,15 @@ pub async fn send_views(world: &World, mut dice: Dice) -> usize {
         }
         last.set(Some(client.acknowledged));
         while !are_read.get() {
-            client.resume().await;
+            resumes.extend((client.resume().await > 0).then_some(client.catalog_since));
             client.pause().await;
         }
     };
     let sent = Cell::default();
     let readers = join_all(views.iter().map(|view| read(world, dice.fork(), &sinks[view.name], &last, &sent)));
-    let ((), all) = join(change, readers.inspect(|_| are_read.set(true))).await;
-    for (view, received) in views.iter().zip(&all) {
+    let ((), mut all) = join(change, readers.inspect(|_| are_read.set(true))).await;
+    for (view, received) in views.iter().zip(&mut all) {
+        received.resumes.clone_from(&resumes);
         judge(view, received, &client.timeline, has_stops);
         let netted = shown.iter().find(|(name, epoch)| *name == view.name && received.lacks(*epoch));
         assert_eq!(netted, None, "an epoch that a query has shown has not been sent");
@@ -201,7 +205,12 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
             assert!(has_stops || !has_begun || is_in_error(view, tables), "{name} has a needless gap at epoch {epoch}");
             // A sink goes by the cause to name a gap, and to wait before it.
             let causes = Vec::from_iter(received.gaps.values().filter(|gap| gap.contains(epoch)).map(|gap| gap.cause));
-            assert!(!has_begun || !causes.contains(&GapCause::Incomplete), "{name} nets epoch {epoch} in silence");
+            let mut builds =
+                received.gaps.values().filter(|gap| gap.contains(epoch) && gap.cause == GapCause::Incomplete);
+            assert!(
+                !has_begun || builds.all(|gap| received.resumes.contains(&gap.start)),
+                "{name} was not being built at epoch {epoch}"
+            );
             assert!(
                 !has_begun || is_in_error(view, tables) || !matches!(causes[..], [cause] if cause.is_error()),
                 "{name} hides a stop at epoch {epoch}"
