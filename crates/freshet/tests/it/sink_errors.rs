@@ -43,3 +43,8 @@ fn sound_row_beside_failed_one_is_passed_over() {
 fn failed_join_key_sends_false_delete() {
     check("deferred_errors");
 }
+
+#[test]
+fn a_sink_names_and_awaits_an_error_that_may_bear_on_all_rows() {
+    check("all_rows_in_doubt");
+}

@@ -108,6 +108,25 @@ def deferred_errors():
     certain_events(DEFERRING)
 
 
+def all_rows_in_doubt():
+    """A sound row comes and goes while no screen has an answer. Each sink names just those epochs, and goes on only when told."""
+    with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
+        cluster.run(TABLES)
+        for name, (query, _) in DEFERRING.items():
+            cluster.run(f"CREATE MATERIALIZED VIEW {name} AS {query.format(t='t')}; CREATE SINK {name} FROM {name} WITH ({receiver.options(name)})")
+        first = cluster.sql("INSERT INTO t VALUES (0, 0, 0)")[1]["epoch"]
+        cluster.run("INSERT INTO t VALUES (7, 1, 1)")
+        equal([cluster.sql(f"TABLE {name}")[0] for name in DEFERRING], [400] * len(DEFERRING))
+        mended = cluster.sql("DELETE FROM t")[1]["epoch"]
+        cluster.run("INSERT INTO t VALUES (8, 2, 1)")
+        for name in DEFERRING:
+            comes_to(cluster, name, "waiting", "events may be missing")
+            equal((named_epochs(cluster, name), taken(receiver, name)), ([(name, first, mended - 1)], []))
+        accept_all(cluster)
+        for name in DEFERRING:
+            equal([list(after) for _, after in taken(receiver, name)], cluster.run(f"TABLE {name}"))
+
+
 class FailingReceiver(Receiver):
     """Refuses each event the first time, so that the sink must go on from every one."""
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from sinks import cluster_with, comes_to, equal, refused, send, taken, write  # noqa: E402
+from sinks import cluster_with, comes_to, equal, refused, send, taken  # noqa: E402
 
 # isort: split
 import rig  # noqa: E402
@@ -29,12 +29,12 @@ class Scene:
     def come_and_go(self, *keys):
         for key in keys:
             for statement in (f"INSERT INTO t VALUES ({key}, 1)", f"DELETE FROM t WHERE id = {key}"):
-                write(self.cluster, statement)
+                self.cluster.run(statement)
                 self.screen.look()
 
     def spin(self):
         self.come_and_go(1, 2, 3)
-        write(self.cluster, SPIN)
+        self.cluster.run(SPIN)
         assert until(lambda: any(fork["lag_ms"] > 2000 for fork in self.cluster.status().get("forks", [])), 90)
 
     def judge(self):
@@ -75,7 +75,7 @@ def stop_drops_events_that_readers_saw():
         comes_to(cluster, "s", "waiting", "can't be sent from epoch")
         refused(cluster, "ALTER SINK s RESUME FROM NOW", "55000", "is stopped")
         refused(cluster, f"CREATE SINK late FROM alerts WITH ({scene.receiver.options('late')}, snapshot = false)", "55000", "is stopped")
-        write(cluster, "DELETE FROM t")
+        cluster.run("DELETE FROM t")
         cluster.run("ALTER MATERIALIZED VIEW costly RESUME")
         scene.judge_after_stop()
 
@@ -83,7 +83,7 @@ def stop_drops_events_that_readers_saw():
 def resume_in_fork_drops_shown_alerts():
     with scene_of(COSTLY) as (scene, cluster):
         scene.spin()
-        write(cluster, "DELETE FROM t")
+        cluster.run("DELETE FROM t")
         cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
         scene.judge_after_stop()
 
@@ -106,7 +106,7 @@ def new_leader_drops_shown_alerts():
         assert until(lags, 60)
         [before] = lags()
         assert until(lambda: lags() > [before + 3000], 60) and cluster.stop_spinners("alerts")
-        write(cluster, "DELETE FROM t")
+        cluster.run("DELETE FROM t")
         cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
         scene.judge_after_stop()
 
@@ -117,7 +117,7 @@ def fault_drops_shown_alerts():
     query = f"SELECT id, n FROM t, (SELECT count(*) AS pairs FROM u {joins}) counted WHERE pairs >= 0"
     with scene_of(query, before="CREATE TABLE u (k INT)") as (scene, cluster):
         scene.come_and_go(1, 2, 3)
-        write(cluster, "INSERT INTO u SELECT 1 FROM generate_series(1, 1000)")
+        cluster.run("INSERT INTO u SELECT 1 FROM generate_series(1, 1000)")
         assert until(lambda: cluster.status().get("stopped_views") == ["alerts"], 90), cluster.status()
         cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t")
         scene.judge_after_stop()
@@ -150,7 +150,7 @@ def pool_outage_discards_saved_backlog():
         scene.come_and_go(1, 2, 3)
         cluster.kill("a1")
         cluster.run("ALTER POOL adhoc SET (max_lag = '1 second')")
-        write(cluster, "INSERT INTO t VALUES (50, 1)")
+        cluster.run("INSERT INTO t VALUES (50, 1)")
         assert until(lambda: cluster.status().get("stopped_views") == ["alerts"], 90), cluster.status()
         cluster.run("ALTER POOL adhoc SET (max_lag = '1 hour'); ALTER SINK s RESUME")
         cluster.restart()
@@ -163,7 +163,7 @@ def dead_pool_suspends_max_backlog():
     """The sink has sent all that it knows of, but the log is kept for the changes that the pool has yet to compute."""
     with scene_of("SELECT id, n FROM t", pool="adhoc", workers=1) as (_, cluster):
         cluster.kill("a1")
-        write(cluster, "INSERT INTO t VALUES (1, 1)")
+        cluster.run("INSERT INTO t VALUES (1, 1)")
         cluster.run("ALTER SINK s SET (max_backlog = '2 seconds')")
         comes_to(cluster, "s", "stopped", "max_backlog")
 
@@ -228,7 +228,7 @@ def other_pools_alerts_are_not_sent():
         send(cluster, "ALTER MATERIALIZED VIEW alerts SET (pool = 'a, b')")
         cluster.kill("a1")
         cluster.run("ALTER POOL a SET (max_lag = '1 second')")
-        write(cluster, "INSERT INTO t VALUES (50, 1)")
+        cluster.run("INSERT INTO t VALUES (50, 1)")
         assert until(lambda: "other" in cluster.status().get("stopped_views", []), 90), cluster.status()
         scene.come_and_go(1, 2, 3)
         cluster.restart()
@@ -244,7 +244,7 @@ def other_pools_alerts_hold_sink():
         assert cluster.settles(60)
         cluster.kill("a1")
         cluster.run("ALTER POOL a SET (max_lag = '1 second')")
-        write(cluster, "INSERT INTO t VALUES (50, 1)")
+        cluster.run("INSERT INTO t VALUES (50, 1)")
         assert until(lambda: cluster.status().get("stopped_views") == ["alerts"], 90), cluster.status()
         cluster.run("ALTER POOL a SET (max_lag = '1 hour'); ALTER SINK s PAUSE")
         cluster.start("a1")
@@ -271,16 +271,16 @@ def other_views_trouble_loses_inserts():
 
         def come_and_go(keys):
             for key in keys:
-                write(cluster, f"INSERT INTO u VALUES ({key})")
-                write(cluster, "DELETE FROM u")
+                cluster.run(f"INSERT INTO u VALUES ({key})")
+                cluster.run("DELETE FROM u")
 
         cluster.run("INSERT INTO t VALUES (0, 0)")
         come_and_go([1, 2, 3])
         send(cluster, "DELETE FROM t")
-        write(cluster, SPIN)
+        cluster.run(SPIN)
         assert until(cluster.forked, 90) and cluster.stop_spinners("costly")
         come_and_go([4, 5, 6])
-        write(cluster, "DELETE FROM t")
+        cluster.run("DELETE FROM t")
         send(cluster, "ALTER MATERIALIZED VIEW costly RESUME")
         equal(server.sql("SELECT string_agg(id::text, '' ORDER BY id) FROM sound"), "123456")
         comes_to(cluster, "s", "running", "was stopped")

@@ -240,16 +240,6 @@ ALERTS = """SELECT id, n FROM t
     WHERE length(md5(repeat(md5(id::text), n)) || translate(repeat('a', -n), repeat('b', -n), '')) = 32 * n"""
 
 
-def write(cluster, statement):
-    """Runs it as soon as the cluster takes input. Costly rows hold that back until their view is forked off."""
-    def is_taken():
-        status, reply = cluster.sql(statement)
-        assert status in (200, 429), (statement, status, reply)
-        return status == 200
-
-    assert until(is_taken, 180), cluster.status()
-
-
 def come_and_go(cluster, key):
     """One alert comes and goes, and another takes the place of the one before it. Returns the four events."""
     cluster.run("INSERT INTO t VALUES (0, 1)")
