@@ -1,12 +1,14 @@
 """Events that a sink does not get to send. CONTROL=1 leaves each trigger out."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from connectors_rig import Broker, Http, have_sent, sinks
 from libraries import dbt
 from rig import CONTROL, Cluster, bug, main, until
 from screens_and_sinks import evidence, ids_sent, send_alerts, show_and_delete
 
-GREEDY = "SELECT id, n FROM t WHERE length(repeat('a', n)) = n"
-GREEDY_BYTES = 100_000_000
+GREEDY = "SELECT id, count(DISTINCT repeat('a', n) || i) FROM t, generate_series(1, 4) i GROUP BY id"
+GREEDY_BYTES = 15_000_000
 
 
 @bug
@@ -80,6 +82,28 @@ def smaller_pool_stops_sinks_view_alone():
         c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
         go_on(c)
         return not {1, 2, 3} <= set(ids_sent(hook)), evidence(c, hook)
+
+
+@bug
+def dead_pools_epochs_stay_in_memory():
+    """A pool with a sink is away past its `max_lag`, and the coordinator grows with every batch."""
+    def write(batches):
+        def some(thread):
+            for _ in range(batches // 16):
+                assert c.send("t", [{"id": thread}])[0] == 200
+
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(some, range(16)))
+        return c.peak_mib("c1")
+
+    with Http() as hook, Cluster(workers=1) as c:
+        c.add("worker", "a1", "--pool", "a")
+        assert c.settles(60)
+        send_alerts(c, hook, "WITH (pool = 'a') AS SELECT id, n FROM t")
+        c.kill("a1")
+        c.run("DROP SINK s;" * CONTROL + "ALTER POOL a SET (max_lag = '1 second')")
+        before, after = write(20_000), write(80_000)
+        return after > before + 8, f"80,000 batches took the coordinator from {before} to {after} MiB"
 
 
 if __name__ == "__main__":

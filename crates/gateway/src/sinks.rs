@@ -83,9 +83,7 @@ impl Gateway {
             let team = TeamId::first(&sink.pool);
             for followed in sink.views.iter().filter(|view| before.followed().all(|(_, old)| old != *view)) {
                 let is_older = draft.views.get(&followed.view).is_some_and(|view| view.created < draft.version);
-                let has_begun = before.followed().any(|(_, old)| old.backlog == followed.backlog);
-                let may_wait = has_begun && sink.settings.merges_epochs();
-                let will_do = |it: &TeamId| *it == team || followed.forks.contains_key(it) || it.is_fork() && may_wait;
+                let will_do = |it: &TeamId| *it == team || followed.forks.contains_key(it);
                 let is_built = |it: &Replica| will_do(&it.team) && it.since <= sealed.ready_in(&it.team);
                 if is_older && !draft.replicas(followed.view).iter().any(is_built) {
                     lacking.push((followed.view, team.clone()));

@@ -24,7 +24,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use self::route::{Holder, Hop, Leg, Route};
+use self::route::{Holder, Leg, Route, Term};
 use self::sieve::Sieve;
 pub use self::tally::{Crossing, Missing};
 
@@ -127,10 +127,6 @@ impl Outstanding {
     /// Each gap, with the position of its view.
     pub fn gaps(&self) -> impl Iterator<Item = (usize, Gap)> {
         self.routes.iter().enumerate().flat_map(|(view, route)| route.gaps.iter().map(move |gap| (view, *gap)))
-    }
-
-    pub fn reads_forks(&self) -> bool {
-        self.routes.iter().flat_map(|route| &route.legs).any(|leg| leg.team.is_fork() || leg.hop.is_some())
     }
 }
 
@@ -247,10 +243,9 @@ impl Backlogs {
             repartitions: &outstanding.routes[view].repartitions,
             legs: &outstanding.routes[view].legs,
             upto: unread.upto,
-            team: &self.team,
-            hop: None,
+            leg: None,
+            terms: Vec::new(),
             unread: Span { upto: unread.after, ..unread },
-            is_merged: false,
             whole: VecDeque::new(),
             paged: None,
             page_vnodes: PAGE_GROWTH_MAX,
@@ -355,12 +350,12 @@ pub struct BacklogReader<'a> {
     /// The legs that it has yet to begin, and the epoch at which it ends.
     legs: &'a [Leg],
     upto: Epoch,
-    /// Those of the present leg.
-    team: &'a TeamId,
-    hop: Option<&'a Hop>,
+    /// The present one.
+    leg: Option<&'a Leg>,
+    /// What the span in `paged` is the sum of.
+    terms: Vec<Term<'a>>,
     /// The epochs of that leg that are neither in `whole` nor in `paged`.
     unread: Span,
-    is_merged: bool,
     whole: VecDeque<Piece>,
     /// A span that is too large for one answer, its time, and the vnode to go on from.
     paged: Option<(Span, Timestamp, Vnode)>,
@@ -369,11 +364,21 @@ pub struct BacklogReader<'a> {
     sieve: Option<Sieve<'a>>,
 }
 
-impl BacklogReader<'_> {
-    /// Has it net all the epochs that it reads from one team as one span.
+impl<'a> BacklogReader<'a> {
+    /// Has it net all its epochs as one span, whichever teams have them.
     #[must_use]
-    pub fn merged(self) -> Self {
-        BacklogReader { is_merged: true, ..self }
+    pub fn merged(mut self) -> Self {
+        let span = Span { upto: self.upto, ..self.unread };
+        for leg in std::mem::take(&mut self.legs) {
+            let part = Span { after: self.unread.after, upto: leg.upto.min(span.upto) };
+            if part.after < part.upto {
+                self.terms.extend(leg.terms(part));
+                self.unread.after = part.upto;
+            }
+        }
+        let (_, time) = self.outstanding.survey.oldest.unwrap_or_default();
+        self.paged = (!self.terms.is_empty()).then_some((span, time, Vnode(0)));
+        self
     }
 
     /// Has it give each epoch of an error too. Those have false rows, so they must not be sent as they are.
@@ -402,42 +407,46 @@ impl BacklogReader<'_> {
             if let Some(piece) = self.whole.pop_front() {
                 return Ok(Some(piece));
             } else if let Some((span, time, from)) = self.paged {
-                if self.hop.is_some() || self.is_repartitioned(span) {
+                if self.terms.len() > 1 || self.is_repartitioned(span) {
                     self.regroup(span, time, from).await?;
                     continue;
                 }
-                let BacklogPage { vnodes, next } = self.read_page(self.team, span, from).await?;
+                let BacklogPage { vnodes, next } = self.read_page(self.terms[0], from).await?;
                 self.paged = next.map(|next| (span, time, next));
                 return Ok(Some(Piece { span, time, vnodes }));
-            } else if self.unread.after >= self.unread.upto {
-                let Some(leg) = self.legs.split_off_first() else { return Ok(None) };
-                (self.team, self.hop, self.unread.upto) = (&leg.team, leg.hop.as_ref(), leg.upto.min(self.upto));
-            } else if self.is_merged || self.hop.is_some() {
-                let time = self.hop.map_or(self.outstanding.survey.oldest.unwrap_or_default().1, |hop| hop.time);
-                self.paged = Some((self.unread, time, Vnode(0)));
-                self.unread.after = self.unread.upto;
-            } else {
-                self.read_epochs().await?;
+            }
+            match self.leg.filter(|_| self.unread.after < self.unread.upto) {
+                None => {
+                    let Some(leg) = self.legs.split_off_first() else { return Ok(None) };
+                    (self.leg, self.unread.upto) = (Some(leg), leg.upto.min(self.upto));
+                }
+                Some(leg @ Leg { hop: Some(hop), .. }) => self.begin_paging(leg, self.unread, hop.time),
+                Some(leg) => self.read_epochs(leg).await?,
             }
         }
+    }
+
+    fn begin_paging(&mut self, leg: &'a Leg, span: Span, time: Timestamp) {
+        (self.terms, self.paged, self.unread.after) = (leg.terms(span), Some((span, time, Vnode(0))), span.upto);
     }
 
     fn is_repartitioned(&self, span: Span) -> bool {
         self.repartitions.iter().any(|epoch| span.after < *epoch && *epoch <= span.upto)
     }
 
-    fn bytes_max(&self) -> u64 {
-        let (uplink, team) = (&self.backlogs.uplink, self.team);
+    fn bytes_max(&self, team: &TeamId) -> u64 {
+        let uplink = &self.backlogs.uplink;
         let members =
             uplink.cluster().placements.get(&Replica::of(team)).map_or(1, |placement| placement.names.len().max(1));
         (self.backlogs.page_bytes / members as u64).max(self.backlogs.page_bytes / PAGE_SHARES_MAX)
     }
 
-    async fn read_epochs(&mut self) -> Result<(), BacklogError> {
-        let (Span { after, upto }, bytes_max, mut all) = (self.unread, self.bytes_max(), BacklogEpochs::default());
+    async fn read_epochs(&mut self, leg: &'a Leg) -> Result<(), BacklogError> {
+        let (Span { after, upto }, bytes_max, mut all) =
+            (self.unread, self.bytes_max(&leg.team), BacklogEpochs::default());
         for reply in self
             .backlogs
-            .ask(self.team, self.view.backlog, upto, BacklogQuestion::Epochs { after, upto, bytes_max })
+            .ask(&leg.team, self.view.backlog, upto, BacklogQuestion::Epochs { after, upto, bytes_max })
             .await?
         {
             let BacklogReply::Epochs(epochs) = reply else { unreachable!("epochs were asked for") };
@@ -451,8 +460,10 @@ impl BacklogReader<'_> {
             assert!(after <= span.after && span.upto <= upto, "a leg begins or ends in a gap of its view");
             if all.next.is_some_and(|(next, _)| next <= span.upto) || self.is_repartitioned(span) {
                 // After other spans, it gets another chance to fit.
-                self.paged = self.whole.is_empty().then_some((span, time, Vnode(0)));
-                self.unread.after = if self.whole.is_empty() { span.upto } else { span.after };
+                match self.whole.is_empty() {
+                    true => self.begin_paging(leg, span, time),
+                    false => self.unread.after = span.after,
+                }
                 return Ok(());
             }
             let (entries, later) = rest.split_at_mut(rest.partition_point(|((epoch, _), ..)| *epoch <= span.upto));
@@ -472,18 +483,16 @@ impl BacklogReader<'_> {
     async fn regroup(&mut self, span: Span, time: Timestamp, from: Vnode) -> Result<(), BacklogError> {
         let layout = layout_of(self.view);
         let (mut kept, mut bytes, mut key) = (BTreeMap::<Vnode, Changes>::new(), 0, Vec::new());
-        let added = Span { after: self.hop.map_or(span.after, |hop| hop.taken_back.after), ..span };
-        let (mut unread, mut until) = (vec![(self.team, added, 1, Vnode(0))], None);
-        unread.extend(self.hop.map(|hop| (&hop.from, hop.taken_back, -1, Vnode(0))));
-        while let Some((team, span, sign, first)) = unread.pop() {
-            let page = self.read_page(team, span, first).await?;
-            unread.extend(page.next.map(|next| (team, span, sign, next)));
+        let (mut unread, mut until) = (Vec::from_iter(self.terms.iter().map(|term| (*term, Vnode(0)))), None);
+        while let Some((term, first)) = unread.pop() {
+            let page = self.read_page(term, first).await?;
+            unread.extend(page.next.map(|next| (term, next)));
             for (row, count) in page.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)) {
                 key.clear();
                 write_key(self.view, &layout, row, &mut key);
                 let vnode = vnode_of(&key);
                 if from <= vnode && until.is_none_or(|until| vnode < until) {
-                    kept.entry(vnode).or_default().push(row, count.wrapping_mul(sign));
+                    kept.entry(vnode).or_default().push(row, count.wrapping_mul(term.sign));
                     bytes += row.len() as u64;
                 }
             }
@@ -499,12 +508,12 @@ impl BacklogReader<'_> {
         Ok(())
     }
 
-    async fn read_page(&mut self, team: &TeamId, span: Span, from: Vnode) -> Result<BacklogPage, BacklogError> {
-        let (Span { after, upto }, bytes_max, mut all) = (span, self.bytes_max(), BacklogPage::default());
+    async fn read_page(&mut self, term: Term<'_>, from: Vnode) -> Result<BacklogPage, BacklogError> {
+        let Term { team, span: Span { after, upto }, is_whole, .. } = term;
+        let (bytes_max, mut all) = (self.bytes_max(team), BacklogPage::default());
         let until = Vnode((u64::from(from.0) + self.page_vnodes).min(VNODES as u64) as u16);
         all.next = (until.index() < VNODES).then_some(until);
-        let question =
-            BacklogQuestion::Page { after, upto, from, until, bytes_max: 2 * bytes_max, is_whole: self.hop.is_some() };
+        let question = BacklogQuestion::Page { after, upto, from, until, bytes_max: 2 * bytes_max, is_whole };
         for reply in self.backlogs.ask(team, self.view.backlog, upto, question).await? {
             let BacklogReply::Page(page) = reply else { unreachable!("a page was asked for") };
             all.vnodes.extend(page.vnodes);

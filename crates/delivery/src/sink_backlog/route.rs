@@ -48,6 +48,26 @@ pub(super) struct Route {
     pub repartitions: Vec<Epoch>,
 }
 
+/// One team's net change in a span, as a part of a sum.
+#[derive(Clone, Copy)]
+pub(super) struct Term<'a> {
+    pub team: &'a TeamId,
+    pub span: Span,
+    pub sign: i64,
+    /// Whether it includes a snapshot that the sink does not want.
+    pub is_whole: bool,
+}
+
+impl Leg {
+    /// What the net change of some of its epochs is the sum of.
+    pub fn terms(&self, span: Span) -> Vec<Term<'_>> {
+        let own = Term { team: &self.team, span, sign: 1, is_whole: self.hop.is_some() };
+        let Some(Hop { from, taken_back, .. }) = &self.hop else { return vec![own] };
+        let added = Span { after: taken_back.after, ..span };
+        vec![Term { span: added, ..own }, Term { team: from, span: *taken_back, sign: -1, ..own }]
+    }
+}
+
 impl Holder {
     pub fn gap_at(&self, epoch: Epoch) -> Option<&Gap> {
         self.survey.gaps.iter().find(|gap| gap.contains(epoch))

@@ -51,10 +51,10 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
     !forks.is_empty()
 }
 
-/// Has a new fork go on with its parent's backlogs of the views that it takes, for the sinks that need every epoch.
+/// Has a new fork go on with its parent's backlogs of the views that it takes.
 fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, checkpoint: Epoch, taken: &[ViewId]) {
     let mut sinks = std::mem::take(&mut catalog.sinks.by_name);
-    for sink in sinks.values_mut().filter(|sink| !sink.settings.merges_epochs()) {
+    for sink in sinks.values_mut() {
         let of_first_team = (fork.parent() == TeamId::first(&sink.pool)).then_some(checkpoint);
         for followed in sink.views.iter_mut().filter(|it| taken.iter().any(|view| is_followed(catalog, it, *view))) {
             if let Some(base) = of_first_team.or(followed.forks.get(&fork.parent()).map(|parents| parents.base)) {
@@ -90,10 +90,10 @@ pub(crate) fn owed_to_sinks(catalog: &Catalog, team: &TeamId) -> OwedToSinks {
     owed.chain(catalog.sinks.are_kept_by_first_team(team).then_some(OwedToSinks::SavedEpochs)).max().unwrap_or_default()
 }
 
-/// Whether the fork has the backlog of each sink that needs every epoch of the view. Otherwise it must not serve the view.
+/// Whether the fork has the backlog of each sink of the view. Otherwise it must not serve the view.
 pub(super) fn has_backlogs_for(catalog: &Catalog, fork: &TeamId, view: ViewId) -> bool {
-    let needs_epochs = |sink: &&Sink| *sink.pool == *fork.pool() && sink.run.is_ok() && !sink.settings.merges_epochs();
-    let mut followed = catalog.sinks.by_name.values().filter(needs_epochs).flat_map(|sink| &sink.views);
+    let is_of_pool = |sink: &&Sink| *sink.pool == *fork.pool() && sink.run.is_ok();
+    let mut followed = catalog.sinks.by_name.values().filter(is_of_pool).flat_map(|sink| &sink.views);
     followed.all(|followed| followed.forks.contains_key(fork) || !is_followed(catalog, followed, view))
 }
 
@@ -156,7 +156,7 @@ impl ForkWatch {
                 due.push(fork.name.clone());
                 continue;
             };
-            // A fork's backlog is freed only after its merge, so that must not wait for the view to become cheap.
+            // The first team keeps a sink's view as it was at the fork, so its merge must not wait for it to become cheap.
             let is_awaited = views.iter().any(|view| is_awaited(catalog, *view, fork.name.pool()));
             if has_caught_up(fork) && (is_awaited || fork.load <= CHEAP_BUSY_MAX * fork.workers as f32) {
                 let since = before.get(&fork.name).copied().unwrap_or(now);

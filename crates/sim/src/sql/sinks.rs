@@ -174,7 +174,7 @@ pub(super) async fn read(
             while let Some(piece) = reader.next().await.expect("the backlog is whole") {
                 merged.extend(piece.vnodes.iter().flat_map(|(_, rows)| Changes::read(rows)));
             }
-            for changes in changes.values().chain((!outstanding.reads_forks()).then_some(&merged)) {
+            for changes in changes.values().chain([&merged]) {
                 assert_eq!(changes.consolidate().iter().count(), changes.iter().count(), "{span:?} is not netted");
             }
             assert!(

@@ -287,6 +287,23 @@ def other_views_trouble_loses_inserts():
         equal([view for view, *_ in named_epochs(cluster, "s")], ["failing", "costly"])
 
 
+def keyed_sink_of_fork_sends_nothing():
+    """One transaction takes a key through a fork, its stop, and the first team."""
+    with Postgres() as server, cluster_with() as cluster:
+        send(cluster, f"CREATE MATERIALIZED VIEW costly AS {COSTLY}; CREATE SINK s FROM costly WITH ({postgres_options(server)})")
+        for is_paused in (False, True):
+            send(cluster, "INSERT INTO t VALUES (1, 1)")
+            cluster.run(f"ALTER SINK s {'PAUSE' if is_paused else 'RESUME'}")
+            cluster.run("INSERT INTO t VALUES (1, 2)")
+            equal(cluster.run("TABLE costly"), [[1, 2]])
+            cluster.run(SPIN)
+            assert until(cluster.forked, 90) and cluster.stop_spinners("costly")
+            assert is_paused or until(lambda: server.sql("TABLE costly") == "1|2", 90), show_sinks(cluster)
+            cluster.run("DELETE FROM t; INSERT INTO t VALUES (1, 3)")
+            send(cluster, "ALTER MATERIALIZED VIEW costly RESUME", "INSERT INTO t VALUES (1, 4)", "ALTER SINK s RESUME")
+            equal(server.sql("TABLE costly"), "1|4")
+
+
 def sink_without_snapshot_skips_its_request():
     with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
         cluster.run("INSERT INTO t VALUES (1, 1), (2, 2)")
