@@ -4,6 +4,8 @@
 No screen shows a view in error. The sink sends what is certain, names the epochs, and waits, which is what it promises. The same holds where it can't tell that the netted events were a failed row's own: a backlog has a group's net change, and not the rows that made it.
 Both are now in the reference, and no longer among the known issues. `sink_errors::a_sink_names_and_awaits_an_error_that_may_bear_on_all_rows` tests the first.
 
+That test found one silent gap. A scalar subquery that fails gives NULL, which kept every row out of its view. The backlog then had no change, so the sink named nothing, although a sound row had come and gone. It now names every error that puts all rows in doubt. It waits only if the backlog has changes that it nets.
+
 ## A webhook after a whole disk has gone back
 No fix is possible. Take two runs that are equal up to the copy. In one the power fails then. In the other the cluster goes on, and is put back later. At the next start all disks and clocks are the same in both, and a receiver answers 2xx in both.
 So a sink that waits in the second also waits after every power cut, where it has promised to go on. Only the receiver knows more, and Standard Webhooks have no way to ask it. The case is `webhook_keeps_events_of_lost_epochs`.

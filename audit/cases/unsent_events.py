@@ -7,8 +7,8 @@ from libraries import dbt
 from rig import CONTROL, Cluster, bug, main, until
 from screens_and_sinks import evidence, ids_sent, send_alerts, show_and_delete
 
-GREEDY = "SELECT id, count(DISTINCT repeat('a', n) || i) FROM t, generate_series(1, 4) i GROUP BY id"
-GREEDY_BYTES = 15_000_000
+GREEDY = "SELECT id, length(string_agg(repeat('a', 500000) || i, '')) FROM t, generate_series(1, n) i GROUP BY id"
+TOO_MANY = 120
 
 
 @bug
@@ -57,7 +57,7 @@ def unrepeatable_epoch_is_netted():
     flags = {"coordinator": ["--checkpoint-interval", "20s"]}
     with Http() as hook, Cluster(workers=1, flags=flags) as c:
         send_alerts(c, hook, f"AS {GREEDY}")
-        c.run(f"INSERT INTO t VALUES (1, {1 if CONTROL else GREEDY_BYTES})")
+        c.run(f"INSERT INTO t VALUES (1, {1 if CONTROL else TOO_MANY})")
         assert c.run("SELECT id FROM alerts", timeout=60) == [[1]]
         c.commands["w1"][c.commands["w1"].index("1GiB")] = "32MiB"
         c.restart("w1")
@@ -75,7 +75,7 @@ def smaller_pool_stops_sinks_view_alone():
         c.add("worker", "a1", "--pool", "a", "--memory", "1GiB" if CONTROL else "32MiB"), c.add("worker", "b1", "--pool", "b")
         assert c.settles(60)
         send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
-        c.run(f"INSERT INTO t VALUES (50, {GREEDY_BYTES})")
+        c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
         assert CONTROL or until(lambda: "stopping a view" in c.log("c1"), 90)
         c.run("DELETE FROM t")
         show_and_delete(c, 1, 2, 3)

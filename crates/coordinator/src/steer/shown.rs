@@ -149,12 +149,13 @@ impl Shown {
 mod tests {
     use freshet_protocol::Peer;
     use freshet_protocol::control::Identity;
+    use freshet_protocol::gateway::Sealed;
     use freshet_protocol::results::Failure;
     use freshet_protocol::team::Replica;
     use freshet_protocol::work::Work;
 
     use super::*;
-    use crate::log::{Entry, Ledger, Record, ReplicaRecord, Seal};
+    use crate::log::{Entry, Ledger, Record, ReplicaRecord};
 
     fn apply(ledger: &mut Ledger, records: Vec<Record>) {
         ledger.apply(&Entry { term: ledger.term, leader: ledger.leader.clone(), nonce: 0, follows: None, records });
@@ -181,8 +182,8 @@ mod tests {
                 }
                 shown.observe(now, &roster, &ledger.replica(&id), Epoch(0), Epoch(0));
             };
-            let seal = |epoch| Seal { work: Work { epoch: Epoch(epoch), ..Work::default() }.into(), ..Seal::default() };
-            apply(&mut ledger, (1..=5).map(seal).map(Record::Seal).collect());
+            ledger.epochs = (1..=5).map(|epoch| Work { epoch: Epoch(epoch), ..Work::default() }.into()).collect();
+            ledger.recent.push_back(Sealed { epoch: Epoch(5), ..Sealed::default() });
             let members = Members { generation, workers: workers.to_vec(), ..Members::default() };
             apply(&mut ledger, vec![Record::Replica(id.clone(), ReplicaRecord::Members(members.into()))]);
             let mut shown = Shown::default();

@@ -102,6 +102,8 @@ pub(super) struct Sieve<'a> {
     pub passed: VecDeque<Piece>,
     /// Whether it has netted an event away that may be a sound row's.
     pub has_netted_sound_rows: bool,
+    /// Whether a failed row has put all rows in doubt. It may then have kept a sound row's events out of the backlog too.
+    pub has_doubted_all: bool,
     pub has_overflowed: bool,
 }
 
@@ -141,6 +143,7 @@ impl<'a> Sieve<'a> {
             due: BTreeMap::new(),
             passed: VecDeque::new(),
             has_netted_sound_rows: false,
+            has_doubted_all: false,
             has_overflowed: false,
         }
     }
@@ -256,6 +259,7 @@ impl<'a> Sieve<'a> {
         self.failed_keys = whole_keys.map(|rows| rows.hash).collect();
         let mut freed = Vec::new();
         for (DoubtedRows { columns, hash, .. }, count) in changes {
+            self.has_doubted_all |= columns.is_empty();
             let by_hash = self.failing.entry(columns).or_default();
             let Failing { errors, keys } = by_hash.remove(&hash).unwrap_or_default();
             match errors.wrapping_add(count) {

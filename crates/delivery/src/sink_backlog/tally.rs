@@ -42,10 +42,11 @@ impl Backlogs {
         if let Some(mut certain) = self.read_certain(view, outstanding, gap).await? {
             let sent = certain.count_events(only_inserts).await?;
             if let Some(sieve) = certain.sieve.filter(|sieve| !sieve.has_overflowed) {
-                return Ok(Crossing {
-                    knows_certain_events: true,
-                    missing: missing(sent, sieve.has_netted_sound_rows),
-                });
+                let missing = match missing(sent, sieve.has_netted_sound_rows) {
+                    Missing::Nothing if sieve.has_doubted_all => Missing::OfFailedRows,
+                    missing => missing,
+                };
+                return Ok(Crossing { knows_certain_events: true, missing });
             }
         }
         Ok(Crossing { knows_certain_events: false, missing: missing(read().count_events(only_inserts).await?, true) })

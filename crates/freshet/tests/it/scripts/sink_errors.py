@@ -109,7 +109,7 @@ def deferred_errors():
 
 
 def all_rows_in_doubt():
-    """A sound row comes and goes while no screen has an answer. Each sink names just those epochs, and goes on only when told."""
+    """A sound row comes and goes while no screen has an answer. Each sink names just those epochs."""
     with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
         cluster.run(TABLES)
         for name, (query, _) in DEFERRING.items():
@@ -120,8 +120,10 @@ def all_rows_in_doubt():
         mended = cluster.sql("DELETE FROM t")[1]["epoch"]
         cluster.run("INSERT INTO t VALUES (8, 2, 1)")
         for name in DEFERRING:
-            comes_to(cluster, name, "waiting", "events may be missing")
-            equal((named_epochs(cluster, name), taken(receiver, name)), ([(name, first, mended - 1)], []))
+            # A failed sum keeps every row out of this view, so its net change lacks nothing that a wait could bring.
+            comes_to(cluster, name, "running" if name == "compared" else "waiting", "was in error")
+            equal(named_epochs(cluster, name), [(name, first, mended - 1)])
+        equal(taken(receiver, "looked_up") + taken(receiver, "correlated"), [])
         accept_all(cluster)
         for name in DEFERRING:
             equal([list(after) for _, after in taken(receiver, name)], cluster.run(f"TABLE {name}"))
