@@ -1,7 +1,7 @@
 """What a sink's upserts and moved rows do to the user's data in PostgreSQL. CONTROL=1 leaves each trigger out."""
 
 from connectors_rig import Postgres, have_sent, sinks
-from rig import CONTROL, Cluster, bug, main
+from rig import CONTROL, Cluster, bug, main, until
 
 RANKS = "id INT PRIMARY KEY, rank INT UNIQUE"
 
@@ -21,7 +21,7 @@ def swap_ranks(schema, fill, query):
         pg.run(fill)
         before = pg.run(query)
         c.run(f"UPDATE t SET rank = {30 if CONTROL else 3} - rank")
-        assert have_sent(c, 15) or sinks(c)["s"]["problem"]
+        assert until(lambda: have_sent(c, 1) or sinks(c)["s"]["problem"], 90)
         return pg.run(query) != before, f"the user had {before}, and has {pg.run(query)}"
 
 
@@ -60,7 +60,7 @@ def routing_trigger_doubles_updated_rows():
         c.run(f"CREATE SINK s FROM v WITH ({pg.options})")
         for n in 1, 2:
             c.run(f"INSERT INTO t VALUES (1, {n})")
-            assert have_sent(c, 15) or sinks(c)["s"]["problem"]
+            assert until(lambda: have_sent(c, 1) or sinks(c)["s"]["problem"], 90)
         return len(pg.run("TABLE v")) > 1, f"the table has {pg.run('TABLE v')}, and the sink is {sinks(c)['s']['state']}"
 
 

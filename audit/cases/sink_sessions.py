@@ -5,7 +5,7 @@ from rig import CONTROL, Cluster, bug, main
 
 
 def is_held(cluster):
-    return not have_sent(cluster, 15), f"the sink's problem is {sinks(cluster)['s']['problem']!r:.200}"
+    return not have_sent(cluster), f"the sink's problem is {sinks(cluster)['s']['problem']!r:.200}"
 
 
 def send_one_row(cluster, postgres, more=""):

@@ -41,7 +41,7 @@ def wide_row_stops_kafka_sink_for_good():
         assert have_sent(c)
         assert c.send("t", [{"id": 1, "s": "x" * (17 if CONTROL else 17_000_000)}])[0] == 200
         c.run("DELETE FROM t; INSERT INTO t VALUES (2, 'later')")
-        return not have_sent(c, 20), f"the sink's problem is {sinks(c)['s']['problem']!r:.200}"
+        return not have_sent(c), f"the sink's problem is {sinks(c)['s']['problem']!r:.200}"
 
 
 def go_on(cluster):

@@ -8,6 +8,7 @@
 
 {% macro freshet__reset_csv_table(model, full_refresh, old_relation, agate_table) %}
   {% do freshet_check_seed() %}
+  {% if full_refresh %} {% do freshet_check_drop_spares_sinks(old_relation) %} {% endif %}
   {% if full_refresh or not freshet_has_rows(old_relation, model, agate_table) %}
     {{ return(default__reset_csv_table(model, full_refresh, old_relation, agate_table)) }}
   {% endif %}
