@@ -1,6 +1,6 @@
 # 4104: dbt dropped a reader's sink, and made it anew
 
-**Found by.** An independent test, as `dbt_discards_backlog_of_readers_sink`, which is also the test.
+**Found by.** An independent test, as `dbt_discards_backlog_of_readers_sink`, which is also the test. `dbt_refresh_of_seed_drops_sink` has the same for a seed.
 
 **How it showed.** A model changed from a plain view to a materialized one. The run succeeded, and the sink of an unedited reader never sent the alerts in its backlog.
 

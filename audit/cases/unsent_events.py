@@ -1,5 +1,6 @@
 """Events that a sink does not get to send. CONTROL=1 leaves each trigger out."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 from connectors_rig import Broker, Http, have_sent, sinks
@@ -30,6 +31,22 @@ def dbt_discards_backlog_of_readers_sink():
         assert have_sent(c)
         sent = sorted({body["data"]["after"]["id"] for _, body in hook.posts})
         return sent != [1, 2], f"the alerts {sent} were sent, and the sink's problem is {sinks(c)['prod.alerts']['problem']}"
+
+
+@bug
+def dbt_refresh_of_seed_drops_sink():
+    """So is a seed that is fully refreshed. That must still work beside a sink which does not depend on it."""
+    with Http() as hook, Cluster(workers=1) as c:
+        send_alerts(c, hook, "AS TABLE t")
+        (c.folder / "dbt/seeds").mkdir(parents=True)
+        (c.folder / "dbt/seeds/ports.csv").write_text("id\n1\n")
+        assert not dbt(c, {"open_ports": "select id from {{ ref('ports') }}"})
+        c.run(f"CREATE SINK of_ports FROM prod.open_ports WITH (webhook_url = '{hook.url}')")
+        os.environ["DBT_FULL_REFRESH"] = str(not CONTROL)
+        error, left = dbt(c, {}), list(sinks(c))
+        c.run("DROP SINK IF EXISTS of_ports")
+        assert not dbt(c, {})
+        return "of_ports" not in left, f"dbt {'failed' if error else 'succeeded'}, and left the sinks {left}"
 
 
 @bug
