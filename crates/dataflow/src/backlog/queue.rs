@@ -219,7 +219,7 @@ mod tests {
         let row = |epoch: u64| epoch.to_be_bytes().repeat(1 + epoch as usize % 90);
         for epoch in 4..1000 {
             let mut queues = Queues::open(state.tables(NodeId(1), Epoch(epoch)));
-            let change = Changes::net([(&row(epoch - 1)[..], -1), (&row(epoch)[..], 1)].into_iter());
+            let change = Changes::net([(&row(epoch - 1)[..], -1), (&row(epoch)[..], 1)]);
             queues.push(vnode, Kind::Changes, (Epoch(epoch), Timestamp(0)), change.as_bytes());
             queues.net(vnode, Epoch(epoch - 3));
 
