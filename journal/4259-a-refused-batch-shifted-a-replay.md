@@ -12,6 +12,9 @@ A replay that is told `duplicate` for a batch which the gateway could not read a
 **What lost.** Using the number up would lose the batch of a program that ends at the error, and runs again on a corrected file. Refusing each unreadable duplicate would shift the numbers the other way after an `ALTER TABLE`.
 
 **Cost.** The ledger keeps one more name for each number at which a named producer went on after a refusal. No note is made if that name is too long, or its token has no names left.
-A replay is still shifted if the table has come to accept the refused batch, since its requests are then those of a corrected file. The Rust producer only got the id, since `freshet ingest` ends at a refusal.
+The Rust producer only got the id, since `freshet ingest` ends at a refusal.
+
+**What stands.** A replay is still shifted if the table has come to accept the refused batch, as `replay_of_once_refused_batch_doubles_rows` shows. By its number, that batch looks like a corrected one.
+A digest in the note would tell them apart, but not if the program stamps its rows anew. It would also make a replay refuse for ever a batch that the first run sent again until it was taken. That was not built.
 
 **Tests.** Those cases, `typescript_replay_after_refused_batch_doubles_rows` and `replay_mixes_up_refused_and_outdated_batches`.

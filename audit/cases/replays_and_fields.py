@@ -60,6 +60,21 @@ def replay_mixes_up_refused_and_outdated_batches():
 
 
 @bug
+def replay_of_once_refused_batch_doubles_rows():
+    """A program has skipped a refused batch, which its table would take by the next run. It then passes for the batch after it."""
+    with Cluster(workers=1) as c:
+        c.run("CREATE TABLE t (n INT, CONSTRAINT odd CHECK (n <> 2))")
+        for _ in range(2):
+            producer = freshet.Client([f"{c.host}:{c.ports['g1']}"]).producer("job")
+            for n in 1, 2, 3:
+                with suppress(freshet.Error):
+                    producer.send("t", [{"n": n}])
+            if not CONTROL:
+                c.run("ALTER TABLE t DROP CONSTRAINT IF EXISTS odd")
+        return numbers(c).count(3) != 1, f"the table has {numbers(c)}"
+
+
+@bug
 def late_attempt_of_refused_batch_loses_next():
     """A proxy gives up on an attempt that is still on its way, and the next attempt is refused during a migration. The first then
     takes the number, and a named producer's next batch is acknowledged as its duplicate."""
