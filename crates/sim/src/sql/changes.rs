@@ -43,7 +43,7 @@ pub async fn change_views(world: &World, mut dice: Dice) -> Changed {
     }
     let (mut changed, mut swaps, last) = (Changed::default(), Vec::new(), Cell::new(None));
     let change = async {
-        while world.is_stormy() || changed.moves == 0 || swaps.is_empty() {
+        while world.is_stormy() {
             client.write().await;
             match client.dice.within(0..20) {
                 0..4 => {
@@ -55,6 +55,13 @@ pub async fn change_views(world: &World, mut dice: Dice) -> Changed {
                 6 => client.define(&format!("ALTER TABLE moves ADD COLUMN note_{} TEXT", client.batches)).await,
                 _ => {}
             }
+        }
+        if changed.moves == 0 {
+            client.move_view().await;
+            changed.moves += 1;
+        }
+        if swaps.is_empty() {
+            swaps.push(client.replace_view().await);
         }
         client.check_all().await;
         last.set(Some(client.acknowledged));

@@ -137,7 +137,7 @@ pub async fn use_cluster(world: &World, dice: Dice) -> usize {
     let (mut made, mut checked) = (0, 0);
     while world.is_stormy() || made < VIEWS.len() {
         client.write().await;
-        if made < VIEWS.len() && client.dice.chance(0.1) {
+        if made < VIEWS.len() && (client.dice.chance(0.1) || !world.is_stormy()) {
             client.define(&format!("CREATE MATERIALIZED VIEW {} AS {}", VIEWS[made].name, VIEWS[made].query)).await;
             made += 1;
         }

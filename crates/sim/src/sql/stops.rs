@@ -20,7 +20,7 @@ pub async fn stop_and_resume(world: &World, dice: Dice) -> usize {
     client.change_catalog(|catalog| _ = catalog.pools.settings.insert(pool.pool().into(), settings)).await;
     client.expects_stops = true;
     let mut resumed = 0;
-    while world.is_stormy() || resumed == 0 {
+    while world.is_stormy() {
         client.write().await;
         client.pause().await;
         let view = &VIEWS[client.dice.within(0..VIEWS.len())];
@@ -30,6 +30,12 @@ pub async fn stop_and_resume(world: &World, dice: Dice) -> usize {
             (5..12, _) => _ = client.check(view).await,
             _ => {}
         }
+    }
+    while resumed == 0 {
+        let view = &VIEWS[client.dice.within(0..VIEWS.len())];
+        client.have_stopped(view).await;
+        resumed += client.resume().await;
+        client.pause().await;
     }
     world.recorder.history().doomed = None;
     for view in &VIEWS {

@@ -73,7 +73,7 @@ pub async fn split_and_merge(world: &World, mut dice: Dice) -> Regrouped {
     client.expects_stops = has_stops;
     let (mut done, last) = (Regrouped::default(), Cell::new(None));
     let regroup = async {
-        while world.is_stormy() || done.merges == 0 {
+        while world.is_stormy() {
             client.write().await;
             let view = client.dice.pick(&views);
             match client.dice.within(0..20) {
@@ -93,6 +93,16 @@ pub async fn split_and_merge(world: &World, mut dice: Dice) -> Regrouped {
                 9..14 => _ = client.check(view).await,
                 14 if client.catalog.find(ACROSS_TEAMS.name).is_some() => _ = client.check(&ACROSS_TEAMS).await,
                 _ => {}
+            }
+        }
+        while done.merges == 0 {
+            client.write().await;
+            if client.catalog.pools.teams.by_id.is_empty() {
+                // A stopped view is not split off.
+                done.resumed += client.resume().await;
+                done.splits += usize::from(client.regroup(1).await);
+            } else {
+                done.merges += usize::from(client.regroup(1000).await);
             }
         }
         for view in &views {
@@ -130,7 +140,7 @@ impl Client<'_> {
         true
     }
 
-    async fn have_stopped(&mut self, view: &View) {
+    pub(super) async fn have_stopped(&mut self, view: &View) {
         let Some(Relation::View(id)) = self.catalog.find(view.name) else { panic!("there is no view {}", view.name) };
         let team = self.catalog.serving_replicas(id).remove(0).team;
         // The worker that hangs may be no member, or its report may be lost.
