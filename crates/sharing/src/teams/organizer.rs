@@ -30,6 +30,8 @@ const SPARE_ROWS_MAX: u64 = 1_000_000;
 const SPLIT_ABOVE: f64 = 0.75;
 /// It loses the team below this, if the measured load agrees.
 const MERGE_BELOW: f64 = 0.25;
+/// Or if there is no room for another team, and a table without one is this many times as heavy.
+const DISPLACING_FACTOR: f64 = 2.0;
 /// A split must have been due for this long, so that a run of DDL or of joins ends first.
 const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
 /// A merge must have been due for this long, since lost workers often come back.
@@ -375,14 +377,27 @@ impl<'a> Pool<'a> {
         teams.sort_by(|a, b| b.2.total_cmp(&a.2));
         let light = MERGE_BELOW * self.smallest_share(teams.len() + 1);
         let load: f32 = self.statuses().map(|team| team.load).sum();
+        let displaced = teams.last().filter(|(.., own)| self.is_displaced(*own, groups)).map(|(id, ..)| *id);
         let is_needless = |&(rank, (id, team, own)): &(usize, (&TeamId, &Team, f64))| {
             let is_idle =
                 self.statuses().any(|it| it.name == *id && f64::from(it.load) <= 2.0 * light * f64::from(load));
             let strays = share(&|group| group.team.is_first() && group.facts == team.facts);
             // One team more than a split would make is let be, so that a single worker's leaving merges nothing.
-            own < light && is_idle || rank >= self.teams_max() || strays > own
+            own < light && is_idle || rank >= self.teams_max() || strays > own || displaced == Some(id)
         };
         teams.into_iter().enumerate().filter(is_needless).map(|(_, (id, ..))| id.clone()).collect()
+    }
+
+    /// Whether a team with this share is all that keeps a far heavier table from getting one.
+    fn is_displaced(&self, share: f64, groups: &[Group]) -> bool {
+        let (of_first, present) = (|| groups.iter().filter(|group| group.team.is_first()), self.teams().count() + 1);
+        let lacks_team = |group: &&Group| group.facts.is_some() && self.teams().all(|(_, it)| it.facts != group.facts);
+        let Some(heaviest) = of_first().find(lacks_team) else { return false };
+        let rest = of_first().map(|group| group.share).sum::<f64>() + share - heaviest.share;
+        heaviest.share > DISPLACING_FACTOR * share
+            && heaviest.share.min(rest) >= SPLIT_ABOVE * self.smallest_share(present)
+            && present <= self.teams_max()
+            && self.workers.iter().all(|worker| worker.has_spare_room)
     }
 
     fn unburden(&self) -> Option<Step> {

@@ -199,3 +199,19 @@ fn a_view_that_has_moved_is_not_stopped_in_a_catalog_older_than_the_status() {
     assert_eq!(stopped(Failure::out_of_memory(pool.view("of_pings"))), 1);
     assert_eq!(stopped(Failure::dropped(pool.view("of_shops"))), 0, "it may have moved in two later catalogs");
 }
+
+#[test]
+fn a_table_whose_views_come_last_takes_the_team_of_a_far_lighter_one() {
+    let mut pool = Pool::divided();
+    for (table, views) in [("early", 4), ("later", 12), ("last", 40)] {
+        let view = |n| format!("CREATE MATERIALIZED VIEW {table}_{n} AS SELECT sum(n + {n}) FROM {table};");
+        pool.define(&format!("CREATE TABLE {table} (n INT); {}", (0..views).map(view).collect::<String>()));
+        for _ in 0..2 {
+            pool.run(20, 100);
+            pool.end_moves();
+        }
+        assert_eq!(pool.run(20, 1000), None);
+    }
+    let teams = ["of_orders", "later_0", "last_0"].map(|view| pool.teams_of(view));
+    assert_eq!(teams, ["default Serving", "default/4 Serving", "default/5 Serving"]);
+}
