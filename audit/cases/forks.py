@@ -1,4 +1,4 @@
-"""Statements beside a view that spins in a fork. lifecycle.md describes each case."""
+"""Statements beside a view that spins in a fork, and the leader's other decisions on views and workers."""
 
 import time
 
@@ -109,6 +109,51 @@ def spinner_stays_in_costly_views_fork():
         assert until(c.forked, 30), "no view was forked off"
         status, _ = c.sql("CREATE OR REPLACE MATERIALIZED VIEW spinner AS SELECT n FROM costly", timeout=40)
         return status != 200, f"status within 40 s (0 is none): {status}; the forks have {[fork['views'] for fork in c.status()['forks']]}"
+
+
+@bug
+def many_spinners_get_views_stopped(count=36):
+    """P58. A view that is only costly is stopped, because its team has 32 forks."""
+    with Cluster(workers=1, flags={"worker": ["--view-cpu-limit", "100ms"]}) as c:
+        c.run("CREATE TABLE t (id int, n int); CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t;"
+              + "".join(f"CREATE TABLE t{i} (n int); CREATE MATERIALIZED VIEW v{i} AS SELECT max({SPIN}) FROM t{i};" for i in range(count)))
+        worst = 0.0
+        for i in range(count):
+            began = time.time()
+            c.run(f"INSERT INTO t{i} VALUES ({N}); INSERT INTO t VALUES (1, 1)")
+            assert c.run("TABLE counted", timeout=90) == [[i + 1]]
+            worst = max(worst, time.time() - began)
+        stopped = c.status()["stopped_views"]
+        return bool(stopped), f"{len(c.forked())} views are in forks, and {stopped} are stopped; another view waited up to {worst:.1f} s"
+
+
+@bug
+def twelve_chance_deaths_stop_view():
+    """P57. A worker that an operator keeps killing during one costly step gets a sound view stopped."""
+    with Cluster(workers=1, flags={"worker": ["--view-cpu-limit", "1h"]}) as c:
+        c.run(f"CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT max({SPIN}) FROM t")
+        c.run(f"INSERT INTO t VALUES ({N})")
+        for _ in range(14):
+            if until(lambda: c.status()["stopped_views"], 2):
+                break
+            c.restart("w1")
+        stopped = c.status()["stopped_views"]
+        return bool(stopped), f"{stopped} are stopped"
+
+
+@bug
+def twentieth_worker_moves_more_than_its_share():
+    """P45. One join gives a pool twins, for which half of its workers hand their vnodes over."""
+    workers = 18 if CONTROL else 19
+    with Cluster(workers=workers) as c:
+        c.run("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM t GROUP BY n")
+        assert until(lambda: len(set(c.ask("GET", "/v1/placement")[1]["owners"])) == workers, 60)
+        before = c.ask("GET", "/v1/placement")[1]["owners"]
+
+        def moved():
+            return sum(old != new for old, new in zip(before, c.ask("GET", "/v1/placement")[1]["owners"], strict=False))
+        c.add("worker", "last")
+        return bool(until(lambda: moved() > 4096 * (1 / (workers + 1) + 0.05), 30)), f"{moved()} of 4096 vnodes have moved"
 
 
 if __name__ == "__main__":

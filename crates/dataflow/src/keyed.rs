@@ -321,6 +321,7 @@ mod tests {
                 time: Timestamp(0),
                 leaps: &[],
                 kept_versions: &Default::default(),
+                held_since: &[],
                 tables: state.tables(NodeId(0), epoch),
                 watermarks,
             };

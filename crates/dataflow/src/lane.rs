@@ -25,7 +25,7 @@ use freshet_state::{Memory, State, Unreadable};
 
 use crate::backlog::Backlogs;
 use crate::blame::{self, CountingReader, Limits, Probe};
-use crate::circuit::{Circuit, NeededState, Spares, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
+use crate::circuit::{Circuit, NeededState, Scope, Spares, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -163,12 +163,17 @@ impl Lane {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
             let lapsed = ledger::Ledger::open(&mut self.state, work.epoch).lapsed();
-            let stopped = self.left_out(&self.catalog, work.epoch);
+            let layout = self.layout.as_ref().expect("a generation has started");
+            let scope = Scope {
+                stopped: self.left_out(&self.catalog, work.epoch),
+                elsewhere: layout.stopped.iter().filter(|stop| stop.is_elsewhere()).map(|stop| stop.view).collect(),
+                forked_for: &layout.forked_for,
+            };
             let is_torn = std::mem::take(&mut self.is_torn);
             let mut spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
             spares.cells = std::mem::take(&mut self.circuit.cells);
             self.circuit =
-                Circuit::compile(&self.catalog, work.built, &stopped, &narrowed, &lapsed, work.is_restoring(), spares)?;
+                Circuit::compile(&self.catalog, work.built, &scope, &narrowed, &lapsed, work.is_restoring(), spares)?;
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
             }

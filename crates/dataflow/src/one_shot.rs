@@ -52,6 +52,7 @@ impl OneShot {
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
             is_frugal: false,
+            forked_for: Vec::new(),
             built: catalog.version,
         };
         let mut lane = Lane::new(BUDGET_BYTES);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use freshet_operators::{Context, Deadlines, Emit, Operator, Outbox, OverBudget, Record, Wake};
 use freshet_plan::{Placement, Table, Value, version};
-use freshet_protocol::TableId;
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::{Batch, Changes, Codec, varint, vnode_of};
 use freshet_state::{Index, Key};
 
@@ -61,6 +61,13 @@ impl Versions {
         })
     }
 
+    /// How the versions of one epoch begin: those without a row, and those with one.
+    fn heads(&self, time: Timestamp, epoch: Epoch) -> [Vec<u8>; 2] {
+        [false, true].map(|is_present| {
+            self.head_codec.encode_values(&[Value::Int(time.0), Value::Int(epoch.0 as i64), Value::Bool(is_present)])
+        })
+    }
+
     /// Since when a version is in force, and whether it has a row.
     fn head(&self, version: &[u8]) -> (i64, bool) {
         let head = self.head_codec.values(self.head_codec.split(version).0);
@@ -98,10 +105,9 @@ impl Operator for Versions {
             }
         }
 
-        let [deleted, present] = [false, true].map(|is_present| {
-            let (since, epoch) = (Value::Int(context.time.0), Value::Int(context.epoch.0 as i64));
-            self.head_codec.encode_values(&[since, epoch, Value::Bool(is_present)])
-        });
+        let of_now = self.heads(context.time, context.epoch);
+        let held = context.held_since.iter().find(|(table, _)| *table == self.table);
+        let held = held.map(|(_, it)| (it.sealed, self.heads(it.sealed, it.epoch)));
         let (mut changes, mut emitted) = (Vec::from_iter(records.iter().map(RowChange::read)), Changes::default());
         changes.sort_unstable();
         for of_keys in Vec::from_iter(changes.chunk_by(|a, b| a.key == b.key)).chunks(versions.prefetch_keys()) {
@@ -110,13 +116,17 @@ impl Operator for Versions {
                 let (key, netted) = (changes[0].key, Changes::net(changes.iter().map(|it| (it.row, it.count))));
                 let Some((row, count)) = netted.iter().max_by_key(|(_, count)| *count) else { continue };
                 let latest = versions.rows(key).iter().next_back().map(|(bytes, _)| bytes.to_vec());
+                let [deleted, present] = match &held {
+                    // The row may have expired while its table was stopped, and a key's versions never go back.
+                    Some((sealed, heads)) if latest.as_ref().is_none_or(|it| self.head(it).0 <= sealed.0) => heads,
+                    _ => &of_now,
+                };
                 let mut add = |bytes: &[u8], count| {
                     versions.append(key, bytes, count);
                     emitted.push(bytes, count);
                 };
                 // An earlier step of this epoch may have changed the row too.
-                if let Some(earlier) = latest.as_ref().filter(|it| it.starts_with(&deleted) || it.starts_with(&present))
-                {
+                if let Some(earlier) = latest.as_ref().filter(|it| it.starts_with(deleted) || it.starts_with(present)) {
                     add(earlier, -1);
                 }
                 add(&[if count > 0 { &present[..] } else { &deleted[..] }, row].concat(), 1);

@@ -57,6 +57,7 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     tree.edit("Ledger", |ledger| ledger.add("disowned", crate::tree::EMPTY))?;
     tree.edit("Ledger", |ledger| ledger.add("abandoned_before", freshet_protocol::Epoch(0)))?;
     tree.edit("Work", |work| work.add("may_rest", true))?;
+    tree.edit("Work", |work| work.add("held_since", Vec::<()>::new()))?;
     // `rewrite` fills it in.
     tree.edit("TeamRules", |rules| rules.add("outlasting", freshet_protocol::ViewSet::default()))?;
     tree.edit("Sealed", |sealed| sealed.add("may_rest", true))?;

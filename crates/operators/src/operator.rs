@@ -236,6 +236,8 @@ pub struct Context<'a> {
     pub leaps: &'a [Leap],
     /// As [`freshet_protocol::work::Work::kept_versions`].
     pub kept_versions: &'a freshet_protocol::kept::InputAfter,
+    /// As [`freshet_protocol::work::Work::held_since`].
+    pub held_since: &'a [(freshet_protocol::TableId, freshet_protocol::work::Replayed)],
     /// The node's state. It also knows which vnodes are owned here.
     pub tables: Tables<'a>,
     /// Empty if it is only woken [by input](Wake::OnInput).

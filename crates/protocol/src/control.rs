@@ -134,6 +134,8 @@ pub struct Vitals {
     pub stuck: Duration,
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
+    /// The same, of the time in which it did not wait for a processor. A crowded machine does not raise it.
+    pub stopped: f32,
     pub cpu_quota: Option<CpuQuota>,
     pub echo: Option<Echo>,
     /// The incarnations of the peers whose last few pings all took long. It begins to time those whenever the leader knocks.
@@ -229,7 +231,7 @@ pub enum Order {
     /// Be no member, and drop what you owned.
     Rest,
     /// Epochs come in order from the checkpoint's successor on.
-    Run(Work),
+    Run(Box<Work>),
     /// As `Run`, for an epoch whose input is divided, or that the checkpoint lies within.
     RunInParts(Vec<Part>),
     /// Write your part of a checkpoint.
@@ -293,6 +295,8 @@ pub struct Assignment {
     pub stopped_tables: Vec<StoppedTable>,
     /// Whether rows go through the operators a few at a time, and epochs one at a time, to save memory.
     pub is_frugal: bool,
+    /// As [`crate::engine::Layout::forked_for`].
+    pub forked_for: Vec<crate::ViewId>,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
     pub checkpoint: Sources,
     /// Its own part of that checkpoint, if it wrote one.

@@ -186,6 +186,8 @@ pub struct Layout {
     pub stopped_tables: Vec<StoppedTable>,
     /// Whether rows go through the operators a few at a time, and epochs one at a time, to save memory.
     pub is_frugal: bool,
+    /// In a fork, the [views that it was made for](crate::fork::Fork::views). Catalogs from before its adoption do not say.
+    pub forked_for: Vec<crate::ViewId>,
     /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
 }

@@ -24,7 +24,7 @@ impl Worker {
             (Order::Start(assignment), _) if assignment.generation > self.generation => self.start(*assignment),
             (Order::Start(assignment), _) => assignment.part.into_iter().for_each(|part| self.commit(part)),
             (Order::Rest, Some(_)) => self.rest(),
-            (Order::Run(work), Some(member)) => member.pipeline.push([Part::whole(work)]),
+            (Order::Run(work), Some(member)) => member.pipeline.push([Part::whole(*work)]),
             (Order::RunInParts(parts), Some(member)) => member.pipeline.push(parts),
             (Order::Save(save), Some(member)) if member.takes_save(save.step) => {
                 let turn =
@@ -100,6 +100,7 @@ impl Worker {
             stopped: assignment.stopped.clone(),
             stopped_tables: assignment.stopped_tables.clone(),
             is_frugal: assignment.is_frugal,
+            forked_for: assignment.forked_for.clone(),
             built,
         };
         if members == 1 {
@@ -196,6 +197,7 @@ impl Chore {
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
             is_frugal: false,
+            forked_for: Vec::new(),
             built: CatalogVersion(0),
         };
         Chore::Restart(layout, Vec::new())

@@ -235,6 +235,7 @@ mod tests {
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
             is_frugal: false,
+            forked_for: Vec::new(),
             checkpoint: Sources::default(),
             part: None,
             catalog: CatalogRef::default(),

@@ -135,6 +135,7 @@ impl Bench {
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
             is_frugal: false,
+            forked_for: Vec::new(),
             checkpoint: self.sources(&[listed, &[Vnode::SHARED]].concat()),
             part: None,
             catalog: CatalogRef::default(),

@@ -15,6 +15,8 @@ const SUSPICIOUS: f32 = 0.4;
 const DISTURBED: f32 = 0.2;
 /// Spinning goes on until so many in a row have been undisturbed, since a limiter may miss a turn.
 const CLEAN_SPINS: u32 = 10;
+/// The waits for a processor between jobs hide the stops within them. So one in so many calls with long waits spins anyway.
+const CROWDED_PER_SPIN: u32 = 3;
 
 /// For how long this thread has waited for a processor, if the kernel tells.
 pub fn queue_time() -> Option<Duration> {
@@ -31,8 +33,10 @@ pub struct Times {
 }
 
 impl Times {
+    /// Of the time in which it did not wait for a processor. A stop that begins during such a wait counts as a part of it.
     fn stopped_share(self) -> f32 {
-        self.wall.saturating_sub(self.cpu + self.queued).div_duration_f32(self.wall.max(SPIN))
+        let unqueued = self.wall.saturating_sub(self.queued);
+        unqueued.saturating_sub(self.cpu).div_duration_f32(unqueued.max(SPIN))
     }
 }
 
@@ -48,6 +52,8 @@ pub struct Throttling {
     /// The shares of the latest spins for which the thread was stopped, newest first.
     shares: [f32; 4],
     spins_left: u32,
+    /// How often the jobs have waited long for a processor, since the last spin.
+    crowded: u32,
 }
 
 impl Throttling {
@@ -57,7 +63,10 @@ impl Throttling {
     /// A spin meets only a few stops, or none if the limiter is late, so its result scatters. The jobs meet many, but may also
     /// wait for a disk. They are believed while half of the latest spins have met stops, and as far as the worst of those goes.
     pub fn measure(&mut self, jobs: Times, spin: impl FnOnce() -> Option<Times>) -> f32 {
-        let is_suspicious = jobs.stopped_share() > SUSPICIOUS || self.spins_left > 0;
+        self.crowded += u32::from(jobs.queued > SPIN.max(jobs.wall.mul_f32(DISTURBED)));
+        let is_suspicious =
+            jobs.stopped_share() > SUSPICIOUS || self.spins_left > 0 || self.crowded == CROWDED_PER_SPIN;
+        self.crowded *= u32::from(!is_suspicious);
         let latest = is_suspicious.then(spin).flatten().map_or(0.0, Times::stopped_share);
         self.spins_left = if latest > SUSPICIOUS { CLEAN_SPINS } else { self.spins_left.saturating_sub(1) };
         self.shares.rotate_right(1);
@@ -97,6 +106,13 @@ mod tests {
         let mut measure = |wall| throttling.measure(times(1000, 200, 50), || Some(times(wall, 10, 0)));
         let is_slow = [42, 10, 18, 34, 10, 42, 10, 10, 10, 90, 10].map(|wall| u8::from(measure(wall) > 0.6));
         assert_eq!(is_slow, [0, 0, 1, 1, 1, 1, 1, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn a_crowded_machine_does_not_hide_that_a_worker_is_stopped() {
+        let mut throttling = Throttling::default();
+        let shares = [(); 4].map(|()| throttling.measure(times(300, 40, 280), || Some(times(110, 10, 60))));
+        assert!(shares[3] > 0.75, "{shares:?}");
     }
 
     #[test]

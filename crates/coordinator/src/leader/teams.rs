@@ -320,10 +320,7 @@ impl Leader {
             false => is_behind_by(&self.ledger, excused, settings.max_lag.saturating_add(crew.headway.excused_lag())),
         };
         // No screen can show another epoch of a view that has been replaced, so its sinks do not wait for one that spins.
-        let holds_up_sinks = name.team.is_fork()
-            && has_backlogs
-            && !self.ledger.has_views(&name.team)
-            && crew.headway.standstill().min(crew.steering.shown.standstill(now)) > freshet_protocol::fork::WAIT_MAX;
+        let holds_up_sinks = has_backlogs && !self.ledger.has_views(&name.team) && crew.steering.stands_still;
         if settings.backpressure || !is_known || fork <= crew.furthest || !holds_up_sinks && !is_lost() {
             return None;
         }

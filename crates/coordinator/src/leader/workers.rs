@@ -181,8 +181,7 @@ impl Crew {
         roster.order(&worker.name, Order::Enroll(ledger.state.opened));
         let rank = ledger.members.workers.iter().position(|member| member == worker);
         if let Some(rank) = rank {
-            let start =
-                assignment(ledger.members, ledger.newest_checkpoint(), Rank(rank as u16), roster.failure_timeout);
+            let start = assignment(ledger, Rank(rank as u16), roster.failure_timeout);
             roster.order_member(worker, Order::Start(Box::new(start)));
             let done = roster.progress(ledger.members).nth(rank).flatten().and_then(|progress| progress.done);
             let orders = RunOrders::new(ledger, self.step_fuel);
@@ -199,7 +198,7 @@ impl Crew {
     fn start_generation(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let roster = &mut self.steering.roster;
         for (worker, rank) in ledger.members.workers.iter().zip(0..) {
-            let start = assignment(ledger.members, ledger.newest_checkpoint(), Rank(rank), roster.failure_timeout);
+            let start = assignment(ledger, Rank(rank), roster.failure_timeout);
             roster.order_member(worker, Order::Start(Box::new(start)));
         }
         for name in roster.outsiders(ledger.members) {
@@ -259,6 +258,8 @@ impl Crew {
             is_hindered,
         };
         self.headway.observe(now, sighting);
+        let standstill = self.headway.standstill().min(self.steering.shown.standstill(now));
+        self.steering.stands_still = self.id.team.is_fork() && standstill > freshet_protocol::fork::WAIT_MAX;
     }
 
     /// Sums up the members' reports.

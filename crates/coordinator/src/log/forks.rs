@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::gateway::TeamRules;
 use freshet_protocol::results::Failure;
 use freshet_protocol::team::Replica;
-use freshet_protocol::{CatalogRef, Generation, TeamId};
+use freshet_protocol::{CatalogRef, Epoch, Generation, TeamId, ViewId};
 
 use super::replica::ReplicaState;
 use super::{Build, Checkpoint, Ledger, Members, ReplicaLedger};
@@ -16,6 +17,18 @@ impl ReplicaLedger<'_> {
     /// Whether it is a fork that no catalog has had yet.
     pub fn is_unadopted(&self) -> bool {
         self.state.fork.as_ref().is_some_and(|(_, version)| *version == self.sealed().catalog.version)
+    }
+
+    /// The views that a statement has taken from this fork, and that it may still be computing for their sinks.
+    pub fn views_owed_to_sinks(&self) -> Vec<ViewId> {
+        let Some((_, opened)) = self.state.fork.as_ref().filter(|_| self.owed_to_sinks() == OwedToSinks::AllEpochs)
+        else {
+            return Vec::new();
+        };
+        let is_owed = |(since, view): &&(Epoch, ViewId)| {
+            self.onset(*since).catalog > *opened && !self.members.has_stopped(*view) && !self.computes(*view)
+        };
+        self.state.dropped.iter().filter(is_owed).map(|(_, view)| *view).collect()
     }
 }
 

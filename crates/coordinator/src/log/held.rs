@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use freshet_protocol::work::{Input, Work};
+use freshet_protocol::work::{Input, Replayed, Work};
 use freshet_protocol::{Epoch, Generation, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +62,17 @@ impl Held {
 
     /// What is fed in this epoch.
     pub fn fed_in(&self, epoch: Epoch) -> impl Iterator<Item = Input> {
-        self.0.values().flat_map(Backlog::given).filter(move |(at, _)| *at == epoch).map(|(_, input)| *input)
+        self.0
+            .values()
+            .flat_map(Backlog::given)
+            .filter(move |(at, _)| *at == epoch)
+            .map(|(_, input)| Input { replayed: None, ..*input })
+    }
+
+    /// For each table that is fed in this epoch, the epoch that sealed the first of those inputs.
+    pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = (TableId, Replayed)> {
+        let first = self.0.values().filter_map(move |backlog| backlog.fed.iter().find(|(at, _)| *at == epoch));
+        first.filter_map(|(_, input)| Some((input.table, input.replayed?)))
     }
 
     /// A generation of these members follows the `former` one. `replayed` are the epochs after its checkpoint.
@@ -83,8 +93,10 @@ impl Held {
             }
             let backlog = self.0.entry(stop.table).or_insert_with(|| {
                 let withheld = replayed.clone().filter(|work| members.withholds(stop.table, work.epoch));
-                let inputs = withheld.flat_map(|work| &work.inputs).filter(|input| input.table == stop.table);
-                Backlog { waiting: inputs.copied().collect(), ..Backlog::default() }
+                Backlog {
+                    waiting: withheld.flat_map(|work| dated_inputs(work, stop.table)).collect(),
+                    ..Backlog::default()
+                }
             });
             // It has been stopped again while it was catching up, so the replay must not feed it either.
             if std::mem::replace(&mut backlog.stopped_in, stop.generation) != stop.generation {
@@ -103,19 +115,23 @@ impl Held {
     /// Takes a new epoch's input to a stopped table. Call it before [`Held::feed`] for that epoch.
     pub(super) fn hold(&mut self, table: TableId, work: &Work, is_resuming: bool) {
         let Some(backlog) = self.0.get_mut(&table) else { return };
-        let inputs = work.inputs.iter().filter(|input| input.table == table);
+        let inputs = dated_inputs(work, table);
         if is_resuming && backlog.waiting.is_empty() {
-            backlog.passed.extend(inputs.map(|input| (work.epoch, *input)));
+            backlog.passed.extend(inputs.map(|input| (work.epoch, input)));
         } else {
             backlog.waiting.extend(inputs);
         }
     }
 
-    /// Gives the next part of a table's input to this epoch.
-    pub(super) fn feed(&mut self, table: TableId, epoch: Epoch) {
+    /// Gives the next part of a table's input to this epoch. A history has a version for each epoch, so those are not mixed.
+    pub(super) fn feed(&mut self, table: TableId, epoch: Epoch, has_history: bool) {
         let Some(backlog) = self.0.get_mut(&table) else { return };
         let (mut rows, mut bytes) = (0, 0);
-        while let Some(input) = backlog.waiting.pop_front_if(|_| rows < FEED_ROWS && bytes < FEED_BYTES) {
+        let first = backlog.waiting.front().and_then(|input| input.replayed);
+        let may_follow = |input: &Input| !has_history || input.replayed == first;
+        while let Some(input) =
+            backlog.waiting.pop_front_if(|it| may_follow(it) && rows < FEED_ROWS && bytes < FEED_BYTES)
+        {
             backlog.fed.push_back((epoch, Input { position: rows, ..input }));
             rows += u64::from(input.slice.rows);
             bytes += u64::from(input.slice.bytes);
@@ -137,6 +153,12 @@ impl Held {
             backlog.waiting.clear();
         }
     }
+}
+
+/// An epoch's input to one table, with a note of that epoch.
+fn dated_inputs(work: &Work, table: TableId) -> impl Iterator<Item = Input> {
+    let replayed = Some(Replayed { sealed: work.time, is_retained: true, epoch: work.original_epoch() });
+    work.inputs.iter().filter(move |input| input.table == table).map(move |input| Input { replayed, ..*input })
 }
 
 impl Backlog {

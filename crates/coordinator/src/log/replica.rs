@@ -223,6 +223,8 @@ impl<'a> ReplicaLedger<'a> {
             let own = own.to_mut();
             own.inputs.retain(|input| !self.members.withholds(input.table, work.epoch));
             own.inputs.extend(self.state.held.fed_in(work.epoch));
+            let has_history = |table| self.tables.get(&table).is_some_and(|table| table.rules.history.is_some());
+            own.held_since = self.state.held.since(work.epoch).filter(|(table, _)| has_history(*table)).collect();
             own.quiet = own.inputs.is_empty() && own.build.is_none();
             if let Some(step) = &mut own.build {
                 step.inputs.retain(|input| !self.members.withholds(input.table, work.epoch));
@@ -347,7 +349,7 @@ impl Ledger {
                 let is_resuming = self.tables.get(&stop.table).is_some_and(|table| table.rules.resumed > stop.version);
                 replica.held.hold(stop.table, work, is_resuming);
                 if is_resuming && tables.contains(&stop.table) {
-                    replica.held.feed(stop.table, work.epoch);
+                    replica.held.feed(stop.table, work.epoch, self.tables[&stop.table].rules.history.is_some());
                 }
             }
         }

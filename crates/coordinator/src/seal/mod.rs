@@ -356,6 +356,7 @@ impl Sealer {
             catalog,
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark?))).collect(),
             kept_versions: ledger.kept_versions(),
+            held_since: Vec::new(),
             quiet: intake.inputs.is_empty(),
             inputs: intake.inputs,
             table_rows: Vec::new(),

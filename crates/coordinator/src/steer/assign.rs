@@ -9,7 +9,7 @@ use freshet_protocol::kept::Restore;
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{Owners, Rank, Vnode};
 
-use crate::log::{Checkpoint, Members};
+use crate::log::{Checkpoint, Members, ReplicaLedger};
 
 /// A small epoch is read by few workers, since rows that are read together shrink together before the shuffle.
 /// Costly rows are spread further, by [`Work::reader_rows`], or the whole epoch would wait for one worker.
@@ -26,7 +26,8 @@ impl Checkpoint {
     }
 }
 
-pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank, failure_timeout: Duration) -> Assignment {
+pub fn assignment(ledger: &ReplicaLedger, me: Rank, failure_timeout: Duration) -> Assignment {
+    let (members, checkpoint) = (ledger.members, ledger.newest_checkpoint());
     let contact = |rank: Rank| {
         let worker = &members.workers[rank.index()];
         (rank, Contact { address: worker.address.clone(), incarnation: worker.incarnation })
@@ -44,6 +45,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank, failure_
         stopped: members.stopped.clone(),
         stopped_tables: members.stopped_tables.clone(),
         is_frugal: members.is_frugal,
+        forked_for: ledger.state.fork.as_ref().map(|(fork, _)| fork.views.clone()).unwrap_or_default(),
         checkpoint: checkpoint.sources(owned),
         part: checkpoint.parts.iter().find(|(writer, _)| writer == name).map(|(_, part)| *part),
         catalog: checkpoint.catalog,
@@ -121,6 +123,7 @@ impl Shares {
                 ..*step
             }),
             kept_versions: work.kept_versions.clone(),
+            held_since: work.held_since.clone(),
             ..*work
         };
         self.deal(&work.inputs, work.epoch.0, reader_rows).into_iter().zip(old).zip(0..).map(share).collect()

@@ -59,3 +59,15 @@ pub fn decide(requests: &[&Fork], ledger: &ReplicaLedger, stops: &mut Stops) {
         stops.add(&Culprit::Views(views), reason);
     }
 }
+
+/// Frees the sinks that wait for a fork's former views, while one of its other views stands still. Those go on in a new
+/// fork, so that this one can save the epochs that it has finished, and pass the rest.
+pub fn make_way_for_sinks(ledger: &ReplicaLedger, stops: &mut Stops) {
+    let views = ledger.rules_of(&ledger.id.team).into_iter().flat_map(|rules| rules.views.iter());
+    let views = Vec::from_iter(views.filter(|view| !ledger.members.has_stopped(*view)));
+    let owed = ledger.views_owed_to_sinks();
+    if stops.is_empty() && !views.is_empty() && !owed.is_empty() {
+        stops.add(&Culprit::Views(owed), DROPPED);
+        stops.remedy = Some(Remedy::Fork(Fork { views, cause: ForkCause::Cpu }));
+    }
+}

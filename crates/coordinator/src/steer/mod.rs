@@ -143,6 +143,8 @@ pub struct Steering {
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
     pub shown: Shown,
+    /// It is a fork that has stood still for so long that no sink is to wait for its former views any more.
+    pub stands_still: bool,
     pub twin: Option<OtherTwin>,
     pub turn: Turn,
 }
@@ -171,6 +173,7 @@ impl Steering {
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
             shown: Shown::unknown(ledger.sealed().epoch),
+            stands_still: false,
             twin: None,
             turn: Turn::Go,
         }
@@ -286,6 +289,7 @@ impl Steering {
             catalog: ledger.catalog_after(admission.computed()),
             epoch: self.shown.unfinished,
             hopeless: self.shown.hopeless_epoch(now),
+            is_endless: self.stands_still,
         };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
@@ -303,7 +307,12 @@ impl Steering {
                     .filter(|stop| stop.code != freshet_protocol::results::Failure::REPLICAS_DISAGREE);
                 let views = sound.map(|stop| stop.view).filter(|it| !it.is_replan() && !it.is_narrowing());
                 stopped.extend(views.chain(stops.tables.stopped.keys().map(|table| ViewId(table.0))));
-                stops.views.extend(stops.remedy.iter().flat_map(Remedy::stops));
+                let forked = Vec::from_iter(stops.remedy.iter().flat_map(Remedy::stops));
+                // A former view may read those, and the new fork will not have its backlog.
+                if !ledger.views_owed_to_sinks().is_empty() {
+                    stopped.extend(forked.iter().map(|stop| stop.view));
+                }
+                stops.views.extend(forked);
                 (tables, lifted, remedy) = (stops.tables, stops.lifted, stops.remedy);
 
                 let has_left = |known: &Known| known.progress.draining && self.roster.is_alive(now, known);

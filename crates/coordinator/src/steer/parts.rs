@@ -41,7 +41,7 @@ impl RunOrders {
             left.burn(input.slice.rows.into(), input.slice.bytes.into());
         }
         if !left.is_empty() && work.epoch != self.checkpoint.epoch {
-            return self.shares.split(work).into_iter().map(Order::Run).collect();
+            return self.shares.split(work).into_iter().map(|share| Order::Run(share.into())).collect();
         }
         let mut by_rank = Vec::new();
         for Part { step, work } in work.parts(self.checkpoint, self.fuel) {

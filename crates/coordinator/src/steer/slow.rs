@@ -19,7 +19,7 @@ const WELL: f32 = 1.6;
 /// It must be slow in every report for this long. Once an epoch has waited for [`HELD_UP`], it is enough that it has been
 /// slow for most of this time, since reports scatter widely on a machine that has other work.
 const SLOW_FOR: Duration = Duration::from_secs(3);
-/// While no epoch waits that long, it must have been slow for most of this time.
+/// While no epoch waits that long, and the cause may be a crowded machine, it must have been slow for most of this time.
 const HARMLESSLY_SLOW_FOR: Duration = Duration::from_secs(7);
 /// Against that, time in which it is well counts this many times as much as time in which it is neither slow nor well.
 const WELL_WEIGHT: u32 = 3;
@@ -269,6 +269,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let remoteness = unless_overworked(distance(known) / usual_distance);
         let stutter = unless_overworked(stretch(known) / usual_stretch);
         let slowness = effort.max(stutter).max(remoteness).max(disk);
+        let is_throttled = known.vitals.stopped > 1.0 - SLOW.recip();
         let has_bad_disk = known.disk_problem().is_some();
         let is_outrun = has_punctual && unless_overworked(stretch(known)) > CRAWLING
             || is_busy && hindering_effort.is_some_and(|least| pace.effort >= least);
@@ -280,8 +281,8 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let seems_slow = effort.max(stutter).max(disk) > SLOW || is_outrun;
         let seems_well = slowness < WELL && !is_outrun;
         let slow_for = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well);
-        let is_mostly_slow =
-            slow_for >= SLOW_FOR && any_backlog_age > HELD_UP || slow_for >= HARMLESSLY_SLOW_FOR && seems_slow;
+        let is_mostly_slow = slow_for >= SLOW_FOR && (any_backlog_age > HELD_UP || is_throttled && seems_slow)
+            || slow_for >= HARMLESSLY_SLOW_FOR && seems_slow;
         let (contradicts, patience) = match speed.slow {
             true => (seems_well && !is_unfit, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
             false if is_distant || is_unfit || is_mostly_slow => (true, Duration::ZERO),
@@ -467,6 +468,21 @@ mod tests {
     fn slow_worker_stays_while_results_are_fresh() {
         let found = found_after(&[1.0], &[0.8, 0.75, 0.5, 0.8, 0.7, 0.8, 0.8, 0.8, 0.3], Duration::ZERO);
         assert!(found.is_some_and(|it| it < Duration::from_secs(8)), "{found:?}");
+    }
+
+    #[test]
+    fn a_worker_that_is_being_stopped_is_found_in_three_seconds_although_results_are_fresh() {
+        let Bench { now: start, mut roster } = Bench::new();
+        let times = (0..).map(|tick| start + TICK * tick).take_while(|now| *now <= start + SLOW_FOR + TICK);
+        for (now, share) in times.zip([0.8, 0.75, 0.8, 0.5, 0.8, 0.7, 0.8].into_iter().cycle()) {
+            for (worker, stopped) in (0..).zip([share, 0.0, 0.0]) {
+                let vitals =
+                    Vitals { pace: Pace { busy: 0.1, effort: 1.0 }, frozen: stopped, stopped, ..Vitals::default() };
+                roster.heartbeat(now, &Peer::Accepted(worker), vitals);
+            }
+            review(now, &mut roster, Duration::ZERO, Duration::ZERO);
+        }
+        assert!(roster.iter().map(|known| known.speed.is_slow()).eq([true, false, false]));
     }
 
     #[test]

@@ -108,6 +108,8 @@ pub struct Stall {
     pub epoch: Epoch,
     /// As [`Shown::hopeless_epoch`](super::Shown::hopeless_epoch).
     pub hopeless: Option<Epoch>,
+    /// As [`Steering::stands_still`](super::Steering::stands_still).
+    pub is_endless: bool,
 }
 
 /// What the next generation is to do without.
@@ -327,6 +329,9 @@ impl Warden {
             true
         });
         forking::decide(&costly, ledger, &mut stops);
+        if stall.is_endless {
+            forking::make_way_for_sinks(ledger, &mut stops);
+        }
         spare_ended_replans(ledger, &mut stops);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));

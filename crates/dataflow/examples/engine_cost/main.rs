@@ -195,6 +195,7 @@ impl Bench {
                     stopped,
                     stopped_tables: Vec::new(),
                     is_frugal: false,
+                    forked_for: Vec::new(),
                     built,
                 },
                 &[],

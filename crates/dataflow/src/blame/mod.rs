@@ -105,6 +105,8 @@ pub struct Probe {
     mark: AtomicU64,
     /// One more than the join that is making far more pairs than it has rows, or zero.
     exploding: AtomicUsize,
+    /// The running stage works on the pairs of such a join, here or on another lane. Nothing that it does is an [`advance`].
+    is_in_explosion: AtomicBool,
     /// Of the running epoch.
     pub reads: Reads,
     /// Of sorted runs, by all runs of the lane.
@@ -193,6 +195,7 @@ impl Probe {
     pub fn reset(&self) {
         self.restore(Mark::default());
         self.calm();
+        self.is_in_explosion.store(false, Relaxed);
         self.reads.copy_from(&Reads::default());
         self.uncharged.store(0, Relaxed);
         self.paging_nanos.store(0, Relaxed);
@@ -281,6 +284,12 @@ impl Probe {
     /// Notes that a join has made far more pairs than it has rows.
     pub fn explode(&self, join: usize) {
         self.exploding.store(join + 1, Relaxed);
+        self.follow_explosion();
+    }
+
+    /// Notes that the rest of the stage works on the pairs of an exploding join.
+    pub fn follow_explosion(&self) {
+        self.is_in_explosion.store(true, Relaxed);
     }
 
     /// The operator that was receiving has returned.

@@ -51,6 +51,8 @@ const RUNAWAY_FACTOR: u64 = 2;
 /// It is given this much more however little memory the worker has, unless it has allocated so many times that.
 const EXCESS_BYTES_ALLOWED: u64 = 512 << 20;
 const FLAGRANT_FACTOR: u64 = 8;
+/// A stage that has taken less than one part in so many of its room is no likely cause of its worker's death.
+const FATAL_ROOM_PARTS: u64 = 2;
 /// An operator that more views than this share, such as a star join, may take a multiple of the room, and CPU time in
 /// proportion to their number. If it is slow, their team is overloaded.
 const WIDELY_SHARED_VIEWS: usize = 8;
@@ -317,8 +319,11 @@ impl Supervisor {
             return Err(self.out_of_memory(leader));
         }
         if self.allocated >= REVIEW_BYTES && 2 * leader.amount >= self.allocated as u64 {
-            let evidence =
-                if leader.amount > RUNAWAY_FACTOR * in_proportion { Evidence::Growing } else { Evidence::Running };
+            let evidence = match leader.amount > RUNAWAY_FACTOR * in_proportion {
+                true if total >= memory_room / FATAL_ROOM_PARTS => Evidence::Growing,
+                true => Evidence::Swelling,
+                false => Evidence::Running,
+            };
             self.suspect(self.without_bystanders(leader, &self.memory), evidence);
         }
         Ok(())
@@ -327,7 +332,7 @@ impl Supervisor {
     #[cold]
     fn charge_cpu(&mut self) -> Result<(), Halt> {
         self.running.give_way();
-        if self.advance.review(&self.probe.reads) && self.probe.exploding.load(Relaxed) == 0 {
+        if self.advance.review(&self.probe.reads) && !self.probe.is_in_explosion.load(Relaxed) {
             self.limits.has_advanced.store(true, Relaxed);
         }
         self.take_cpu_time();

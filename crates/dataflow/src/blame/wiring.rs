@@ -23,6 +23,7 @@ pub struct Wiring {
     catalog: Arc<TeamCatalog>,
     built: CatalogVersion,
     stopped: BTreeSet<ViewId>,
+    forked_for: Vec<ViewId>,
     narrowings: Narrowings,
     vertices: Vec<Wire>,
 }
@@ -85,7 +86,7 @@ fn union<'a>(sets: impl Iterator<Item = &'a Views>) -> Vec<ViewId> {
 }
 
 impl Wiring {
-    pub fn of(circuit: &Circuit) -> Wiring {
+    pub fn of(circuit: &Circuit, forked_for: &[ViewId]) -> Wiring {
         let wires = circuit.vertices.iter().map(|vertex| Wire {
             node: vertex.node,
             readers: vertex.outputs.iter().map(|output| output.dependents(&circuit.vertices).collect()).collect(),
@@ -101,6 +102,7 @@ impl Wiring {
             catalog: catalog.clone(),
             built: circuit.built,
             stopped: circuit.stopped.clone(),
+            forked_for: forked_for.to_vec(),
             narrowings: circuit.narrowings.clone(),
             vertices: wires.collect(),
         };
@@ -181,11 +183,14 @@ impl Wiring {
         self.vertices.iter().filter_map(|wire| wire.view)
     }
 
-    /// Whether the team is known to serve a view that is none of these, and reads none of them.
+    /// Whether the team serves a view that is none of these, and reads none of them.
     pub fn serves_others_than(&self, views: &[ViewId]) -> bool {
         let concerned = self.catalog.with_readers(views);
-        let is_other = |view| !concerned.contains(&view) && !self.catalog.serving_replicas(view).is_empty();
-        !self.catalog.is_parents && self.views().any(is_other)
+        let taken = self.catalog.is_parents.then(|| self.catalog.with_readers(&self.forked_for));
+        let is_served = |view| {
+            !self.catalog.serving_replicas(view).is_empty() && taken.as_ref().is_none_or(|taken| taken.contains(&view))
+        };
+        self.views().any(|view| !concerned.contains(&view) && is_served(view))
     }
 
     /// For each reader of a join, the condition under which it wants a pair. It walks the graph.

@@ -10,7 +10,7 @@ use freshet_operators::{Built, Input};
 use freshet_plan::{Expr, Graph, Node, NodeId, Op, Placement, Selection, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, Stage, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Stage, TableId};
 use freshet_rows::lookup::IndexLayout;
 use freshet_sharing::narrowing::narrowings;
 
@@ -22,6 +22,7 @@ use super::{
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
+use crate::circuit::Scope;
 use crate::expiring::ExpiringTable;
 use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
@@ -57,14 +58,13 @@ impl Circuit {
     pub fn compile(
         catalog: &Arc<TeamCatalog>,
         built: CatalogVersion,
-        stopped: &BTreeSet<ViewId>,
+        scope: &Scope,
         narrowed: &Narrowings,
         lapsed: &BTreeSet<NodeId>,
         is_restoring: bool,
         mut spares: Spares,
     ) -> Result<Circuit, Halt> {
-        let idle = select::idle_dimensions(catalog, built, stopped, lapsed);
-        let (graph, nodes) = select::nodes_without(catalog, built, stopped, &idle);
+        let ((graph, nodes), stopped) = (select::running_nodes(catalog, built, scope, lapsed), &scope.stopped);
         let build = catalog.build.as_ref().filter(|build| build.version > built);
         let seeds = build.iter().flat_map(|build| &build.seeds);
         let mut restored: BTreeSet<NodeId> = seeds.flat_map(|seed| seed.nodes.values()).copied().collect();
@@ -125,7 +125,7 @@ impl Circuit {
         circuit.frontiers = crate::frontiers::CircuitFrontiers::of(catalog, graph, &circuit.vertices);
         circuit.costs = Costs::new(&circuit.vertices);
         circuit.paces = Pace::of_all(&circuit.vertices);
-        circuit.wiring = Arc::new(Wiring::of(&circuit));
+        circuit.wiring = Arc::new(Wiring::of(&circuit, scope.forked_for));
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.stage + 1 >= Stage::COUNT.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
         if too_deep.is_empty() { Ok(circuit) } else { Err(broken(too_deep, TOO_DEEP)) }

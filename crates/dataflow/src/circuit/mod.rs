@@ -12,7 +12,7 @@ mod select;
 
 pub use needed::NeededState;
 pub use reuse::Spares;
-pub use select::trim;
+pub use select::{Scope, trim};
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};

@@ -10,6 +10,16 @@ use freshet_sharing::views_needing;
 
 use crate::gate;
 
+/// Which of its catalog's views a team computes in one epoch.
+pub struct Scope<'a> {
+    /// As [`crate::lane::Lane::left_out`].
+    pub stopped: BTreeSet<ViewId>,
+    /// The views that a fork has parted from this team. The catalog may not know of that yet.
+    pub elsewhere: Vec<ViewId>,
+    /// As [`freshet_protocol::engine::Layout::forked_for`].
+    pub forked_for: &'a [ViewId],
+}
+
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
 pub fn nodes<'a>(
     catalog: &'a TeamCatalog,
@@ -19,8 +29,56 @@ pub fn nodes<'a>(
     nodes_without(catalog, built, stopped, &BTreeSet::new())
 }
 
+/// As [`nodes`], after earlier epochs have left out the `lapsed` ones.
+pub fn running_nodes<'a>(
+    catalog: &'a TeamCatalog,
+    built: CatalogVersion,
+    scope: &Scope,
+    lapsed: &BTreeSet<NodeId>,
+) -> (&'a Graph, Vec<NodeId>) {
+    let idle = idle_dimensions(catalog, built, &scope.stopped, lapsed);
+    let (graph, running) = nodes_without(catalog, built, &scope.stopped, &idle);
+    let awaited = awaited_kernels(catalog, graph, scope, &running, lapsed);
+    if awaited.is_empty() {
+        return (graph, running);
+    }
+    // They only store their facts. A dimension that nothing else needs may be what their views were forked off for.
+    let dimensions = graph.nodes.iter().filter(|(_, node)| matches!(node.task, Task::Dimension(_)));
+    let idle = dimensions.map(|(id, _)| *id).filter(|id| !running.contains(id)).collect();
+    (graph, needed_without(graph, &scope.stopped, &[running, awaited].concat(), &idle))
+}
+
+/// The kernels whose readers have all been forked off, and to whose facts the next catalog may move a view that runs.
+/// That catalog may have been planned before the fork.
+fn awaited_kernels(
+    catalog: &TeamCatalog,
+    graph: &Graph,
+    scope: &Scope,
+    running: &[NodeId],
+    lapsed: &BTreeSet<NodeId>,
+) -> Vec<NodeId> {
+    if scope.elsewhere.is_empty() {
+        return Vec::new();
+    }
+    let input = |id: NodeId| graph.nodes[&id].inputs[0].node;
+    let retained = |id: NodeId| match &graph.nodes[&id].task {
+        Task::Facts(facts) => facts.retained.as_ref().and_then(|it| Some((it.table, it.as_of?))),
+        _ => None,
+    };
+    let stores = Vec::from_iter(running.iter().copied().filter_map(retained));
+    let may_take_readers = |facts: NodeId| {
+        retained(facts).is_some_and(|(table, as_of)| stores.iter().any(|other| other.0 == table && other.1 >= as_of))
+            && graph.nodes[&input(facts)].task == Task::Stamp
+            && !lapsed.contains(&facts)
+            && !running.contains(&facts)
+    };
+    let mut nodes = needed(graph, &(&scope.stopped - &catalog.with_readers(&scope.elsewhere)));
+    nodes.retain(|id| matches!(graph.nodes[id].task, Task::Kernel(_)) && may_take_readers(input(*id)));
+    nodes
+}
+
 /// As [`nodes`], where kernels do without the `idle` dimensions.
-pub fn nodes_without<'a>(
+fn nodes_without<'a>(
     catalog: &'a TeamCatalog,
     built: CatalogVersion,
     stopped: &BTreeSet<ViewId>,
@@ -52,7 +110,7 @@ pub fn stranded(
 
 /// The `lapsed` dimensions that only stopped views look up. A catalog that did not know of a stop yet may have moved such a
 /// view to a kernel that runs.
-pub fn idle_dimensions(
+fn idle_dimensions(
     catalog: &TeamCatalog,
     built: CatalogVersion,
     stopped: &BTreeSet<ViewId>,

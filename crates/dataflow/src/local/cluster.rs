@@ -419,6 +419,7 @@ impl Cluster {
                     stopped,
                     stopped_tables: Vec::new(),
                     is_frugal: false,
+                    forked_for: Vec::new(),
                     built,
                 },
                 &[],
@@ -453,6 +454,7 @@ impl Cluster {
                 stopped,
                 stopped_tables: Vec::new(),
                 is_frugal: self.is_frugal,
+                forked_for: Vec::new(),
                 built: if self.checkpoint.is_end() { log.epochs[at].ready() } else { log.epochs[at].built },
             };
             engine.restart(layout, &keep);

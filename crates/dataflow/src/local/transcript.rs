@@ -76,6 +76,7 @@ impl Transcript {
                     stopped,
                     stopped_tables,
                     is_frugal: false,
+                    forked_for: Vec::new(),
                     built,
                 },
                 &[],

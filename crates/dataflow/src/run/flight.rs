@@ -39,6 +39,8 @@ pub struct Flight {
     pub has_earlier_steps: bool,
     /// A stage of it has left work, so another round will follow.
     pub is_behind: bool,
+    /// On some lane, that work is an exploding join's.
+    pub(super) is_behind_explosion: bool,
     /// What each stage may send, and what the running one has left of that.
     pub fuel: Fuel,
     pub(super) fuel_left: Fuel,
@@ -52,6 +54,7 @@ pub struct Flight {
     pub time: Timestamp,
     pub leaps: std::sync::Arc<[freshet_protocol::Leap]>,
     pub kept_versions: freshet_protocol::kept::InputAfter,
+    pub held_since: Vec<(TableId, freshet_protocol::work::Replayed)>,
     pub previous_time: Option<Timestamp>,
     pub watermarks: Vec<(TableId, Timestamp)>,
     pub watermarks_moved: bool,
@@ -108,6 +111,7 @@ impl Flight {
             table_rows: work.table_rows.clone(),
             leaps: work.leaps.clone(),
             kept_versions: work.kept_versions.clone(),
+            held_since: work.held_since.clone(),
             watermarks: work.watermarks.clone(),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
             waiting: payload_bytes
@@ -124,7 +128,7 @@ impl Flight {
     pub fn begin_later_step(&mut self, step: Step, fuel: Fuel) {
         assert!(step > self.step, "step {step} follows {}", self.step);
         (self.step, self.has_earlier_steps, self.fuel, self.fuel_left) = (step, true, fuel, fuel);
-        (self.is_opening, self.is_behind) = (false, false);
+        (self.is_opening, self.is_behind, self.is_behind_explosion) = (false, false, false);
     }
 
     pub fn remaining(&self) -> Remaining {

@@ -91,10 +91,13 @@ impl<'a> Run<'a> {
                     Some(vertex) => runs.push((vertex, Some(records))),
                     None if node == ledger::NODE => self.read_records(records, &mut errors)?,
                     None if node == backlog::DOUBTS_NODE => self.read_records(records, &mut doubts)?,
-                    None if node == unfinished::node(epoch) => self.flight.is_behind = true,
+                    None if node == unfinished::node(epoch) => self.note_leftovers(records)?,
                     None => return Err(Stop::Malformed(format!("stage {stage} has no {node:?}"))),
                 }
             }
+        }
+        if self.flight.is_behind_explosion || self.has_unfinished_explosion() {
+            self.probe.follow_explosion();
         }
         let is_opening = self.flight.is_opening;
         if is_opening {
@@ -255,7 +258,8 @@ impl<'a> Run<'a> {
                     Watermarks::default()
                 };
                 let (leaps, kept_versions) = (&self.flight.leaps.clone(), &self.flight.kept_versions.clone());
-                let context = Context { epoch, time, leaps, kept_versions, tables, watermarks };
+                let held_since = &self.flight.held_since.clone();
+                let context = Context { epoch, time, leaps, kept_versions, held_since, tables, watermarks };
                 let pairing = self.flight.pairings.remove(&vertex).unwrap_or_default();
                 // A frontier holds only for an epoch's net changes.
                 let is_whole = self.flight.is_undivided() && !self.has_backlog(vertex);
@@ -446,8 +450,12 @@ impl<'r, 'a> Emitter<'r, 'a> {
     }
 
     fn is_exploding(&self) -> bool {
-        self.pairing.repeated_rows > EXPLOSION_PAIRS + EXPLOSION_FACTOR * self.pairing.first_rows
+        is_explosion(&self.pairing)
     }
+}
+
+fn is_explosion(pairing: &Pairing) -> bool {
+    pairing.repeated_rows > EXPLOSION_PAIRS + EXPLOSION_FACTOR * pairing.first_rows
 }
 
 impl Errors for Emitter<'_, '_> {

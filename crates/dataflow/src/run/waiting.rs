@@ -9,15 +9,18 @@ use freshet_operators::{Record, Records};
 use freshet_plan::{Op, Task};
 use freshet_protocol::Vnode;
 use freshet_protocol::step::Fuel;
-use freshet_rows::{Batch, Changes, Codec, varint};
+use freshet_rows::{Batch, Changes, Codec, Malformed, varint};
 use freshet_state::State;
 
-use super::{Emitter, Run};
+use super::{Emitter, Run, is_explosion};
 use crate::circuit::{Port, Role};
 use crate::lane::Stop;
 use crate::unfinished;
 use crate::unfinished::pace::Pace;
 use crate::unfinished::queue::Queue;
+
+/// The record of a lane whose work left is an exploding join's. Any other is empty.
+const EXPLODES: &[u8] = &[1];
 
 impl Run<'_> {
     /// Whether a vertex may get none of its records in this step.
@@ -170,6 +173,16 @@ impl Run<'_> {
         Ok(())
     }
 
+    pub(super) fn has_unfinished_explosion(&self) -> bool {
+        self.flight.pairings.values().any(is_explosion)
+    }
+
+    /// Takes what other lanes have [announced](Self::announce_leftovers).
+    pub(super) fn note_leftovers(&mut self, records: Records) -> Result<(), Malformed> {
+        self.flight.is_behind = true;
+        records.visit(|record| self.flight.is_behind_explosion |= record.bytes == EXPLODES)
+    }
+
     /// Ends a stage: stores what its vertices have deferred, and tells all lanes if that needs another round.
     pub(super) fn announce_leftovers(&mut self, stage: usize, state: &mut State) {
         // An operator that must wait may have been woken without records, and have deferred work too.
@@ -179,9 +192,9 @@ impl Run<'_> {
             }
         }
         if !self.due_queues(stage).is_empty() {
-            let node = unfinished::node(self.flight.epoch);
+            let (node, explodes) = (unfinished::node(self.flight.epoch), self.has_unfinished_explosion());
             self.flight.send(self.layout, (node, freshet_plan::Placement::BY_HASH), None, stage + 1, |outbox| {
-                outbox.send(Vnode::SHARED, &[])
+                outbox.send(Vnode::SHARED, &[if explodes { EXPLODES } else { &[] }])
             });
             self.flight.is_behind = true;
         }

@@ -164,6 +164,7 @@ impl Cluster {
                 time: Timestamp(0),
                 leaps: &[],
                 kept_versions: &Default::default(),
+                held_since: &[],
                 tables,
                 watermarks: &step.watermarks,
             };

@@ -130,6 +130,35 @@ fn fork_of_new_view_stops_older_views_no_more() {
 }
 
 #[test]
+fn a_newer_view_comes_to_share_the_facts_of_views_that_have_just_been_forked_off() {
+    let joins = [
+        "JOIN items USING (item)",
+        "JOIN items USING (item) JOIN shops USING (shop)",
+        "JOIN items USING (item) JOIN shops s ON s.shop = length(kind) - 2",
+        "JOIN shops USING (shop) JOIN items i ON i.item = length(city) - 3",
+    ];
+    for (seed, joins) in (0..12).zip(joins.iter().cycle()) {
+        let mut cluster = aged(seed / 4);
+        create_later(&mut cluster, "newer", &format!("SELECT kind, sum(n) FROM sales {joins} GROUP BY 1"), "1,1,1");
+        cluster.0.checkpoint();
+        cluster.write("sales", Insert, "1,1,10");
+        cluster.write("shops", Insert, "1,rome");
+        cluster.0.seal();
+        assert_eq!((cluster.count(|task| matches!(task, Task::Facts(_))), stores(&mut cluster)), (2, 1));
+        cluster.0.seal();
+        // A stop that is repeated holds in the older catalog's epochs too.
+        let older = Vec::from_iter((0..8).map(|number| Failure::elsewhere(cluster.view(&format!("v{number}")))));
+        cluster.0.stop_together(older.clone());
+        cluster.0.stop_together(older);
+        cluster.write("sales", Insert, "1,1,100");
+        assert_eq!(cluster.read("newer"), "tea,111");
+        cluster.0.shake();
+        cluster.write("items", Insert, "1,jam");
+        assert_eq!(cluster.read("newer"), "jam,111");
+    }
+}
+
+#[test]
 fn a_lookup_that_comes_and_goes_does_not_double_its_kernels_state() {
     let mut cluster = Cluster::on(Local::spilling(1, 0), TABLES);
     cluster.0.alter(|catalog| Ok::<_, ()>(std::mem::replace(&mut catalog.strategy, Strategy::AlwaysKernel))).unwrap();

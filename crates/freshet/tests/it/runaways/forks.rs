@@ -161,9 +161,7 @@ async fn a_replacement_that_is_forked_off_during_its_backfill_is_not_swapped_in(
     scene.run("INSERT INTO t SELECT 0 FROM generate_series(1, 60000)").await;
     scene.run("ALTER POOL default SET (max_lag = '3 seconds')").await;
     let replace = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM t a, t b, t c, t d";
-    // It is stopped if its fork stands still, and is otherwise given up once that is a minute behind.
-    let code = scene.ask(replace).await.unwrap_err();
-    assert!(["replacement_failed", "pool_too_far_behind"].contains(&&*code), "{code}");
+    assert_eq!(scene.ask(replace).await.unwrap_err(), "replacement_failed");
     assert_eq!(scene.run("TABLE v").await, json!([[60_000]]));
     scene.until("its fork is closed", |status| forks(status).next().is_none()).await;
     scene.run("INSERT INTO t VALUES (0)").await;
@@ -210,4 +208,22 @@ async fn a_flood_is_held_back_for_a_forked_view_which_then_has_every_acknowledge
         sleep(Duration::from_millis(150)).await;
     }
     assert_eq!(scene.run_once_computed("TABLE sound").await, json!([[batches * 500 * 32]]));
+}
+
+/// No checkpoint comes between the `CREATE` and the row, so the fork runs that epoch under its parent's catalog.
+#[tokio::test]
+async fn a_spinner_leaves_the_fork_of_the_costly_view_that_it_reads() {
+    let mut scene = Scene::with_settings(1, 1, &[("VIEW_CPU_LIMIT", "200ms"), ("CHECKPOINT_INTERVAL", "1h")]).await;
+    scene
+        .run(&format!(
+            "CREATE TABLE t (id INT, n INT); CREATE MATERIALIZED VIEW costly AS SELECT 30 * sum({HASH})::int AS n FROM t;
+             CREATE MATERIALIZED VIEW spinner AS SELECT max({SLOW}) FROM costly"
+        ))
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 1000), 12000").await;
+    assert_eq!(scene.forked().await, ["costly", "spinner"]);
+    scene.until("the two are parted", |status| forks(status).any(|fork| fork["views"] == json!(["spinner"]))).await;
+    assert_eq!(scene.run("TABLE costly").await, json!([[960_000]]));
+    scene.run("CREATE OR REPLACE MATERIALIZED VIEW spinner AS TABLE costly").await;
+    assert_eq!(scene.run("TABLE spinner").await, json!([[960_000]]));
 }
