@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import functools
 import http.client
 import itertools
@@ -131,8 +132,8 @@ class Client:
         last_token, renewals, needs_snapshot = None, 0, after is None
         while True:
             token = self._token()
-            if last_token not in (None, token):
-                needs_snapshot = True  # Another token may see other rows, which no delta would tell.
+            if last_token is not None and _user(last_token) != _user(token):
+                needs_snapshot = True  # Another user may see other rows, which no delta would tell.
             last_token, pause = token, RETRY_PAUSE_SECONDS
             resume = {} if after is None else {"after": after, "snapshot": json.dumps(needs_snapshot)}
             first_wait, began, has_heard = FIRST_MESSAGE_SECONDS[misses] + every_ms / 1000, time.monotonic(), False
@@ -441,6 +442,16 @@ class Live:
 @functools.lru_cache(maxsize=256)
 def _warn_once(table: str, warning: str) -> None:
     _LOG.warning("%s: %s", table, warning)
+
+
+def _user(token: str | None) -> object:
+    """It is the same for a JWT and its renewals, of which a gateway knows whether they see the same rows."""
+    try:
+        _, payload, _ = (token or "").split(".")
+        claims = json.loads(base64.urlsafe_b64decode(payload + "=="))
+        return [claims["sub"], claims.get("role")] if claims["sub"] else token
+    except (ValueError, LookupError, TypeError):
+        return token
 
 
 def _epoch_after(message: dict, held: int) -> int:

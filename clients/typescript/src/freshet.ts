@@ -189,8 +189,8 @@ export class Client {
     let [needsSnapshot, startMs] = [after === undefined, SILENCE_MS_MAX];
     while (!signal?.aborted) {
       const token = await this.#gateways.token();
-      // Another token may see other rows, which no delta would tell.
-      needsSnapshot ||= token !== (lastToken ?? token);
+      // Another user may see other rows, which no delta would tell.
+      needsSnapshot ||= user(token) !== user(lastToken ?? token);
       lastToken = token;
       const resume = after === undefined ? "" : `&after=${after}&snapshot=${needsSnapshot}`;
       let [pauseMs, silentSince] = [RETRY_PAUSE_MS, performance.now()];
@@ -747,6 +747,16 @@ function within<T>(ms: number, promise: Promise<T>): Promise<T | null> {
 
 function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+/** It is the same for a JWT and its renewals, of which a gateway knows whether they see the same rows. */
+function user(token: string): string {
+  try {
+    const claims = JSON.parse(atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/")));
+    return claims.sub ? JSON.stringify([claims.sub, claims.role]) : token;
+  } catch {
+    return token;
+  }
 }
 
 /** A snapshot's epoch may be lower than the one that is held, if it is from a restored cluster. */
