@@ -229,7 +229,7 @@ impl Piecewise {
             if row.len() > WideRows::NARROW_BYTES_MAX {
                 let before = chunks::hold(text);
                 let fields = keys.map_or(fields.to_vec(), |(_, key)| key.iter().map(|at| fields[*at]).collect());
-                self.wide_row = Some(begin_wide_row(all.slice_ref(row), fields, &self.shared.budget).await);
+                self.wide_row = Some(begin_wide_row(all.slice_ref(row), fields, &self.shared.budget));
                 return Some(before);
             }
             match keys {
@@ -242,15 +242,14 @@ impl Piecewise {
 }
 
 /// Starts writing a subscriber's wide row.
-pub(crate) async fn begin_wide_row(row: Bytes, fields: Vec<Field>, budget: &Budget) -> WideRow {
+pub(crate) fn begin_wide_row(row: Bytes, fields: Vec<Field>, budget: &Budget) -> WideRow {
     static ROOM: WideRows = WideRows::new();
     let bytes = row.len();
     let write = move |out: &mut _| {
         let mut row = &row[..];
         stream_row(fields.iter().map(|field| (field.take_value(&mut row), field.ty)), out)
     };
-    // It is boxed to keep the future of every other subscriber small.
-    Box::pin(ROOM.begin(bytes, budget, write)).await
+    ROOM.begin(bytes, budget, write)
 }
 
 fn open_list(name: &str, is_first: bool, text: &mut Vec<u8>) {

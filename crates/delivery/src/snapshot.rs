@@ -281,7 +281,7 @@ impl Snapshot {
             let mut holders = pages.iter().chain(since.as_ref().map(|since| &since.changes));
             let holder = holders.find(|it| it.as_ptr_range().contains(&row.as_ptr())).expect("it is from one of them");
             let (row, fields) = (holder.slice_ref(row), shape.fields().to_vec());
-            self.wide_row = Some(begin_wide_row(row, fields, base.memory.budget()).await);
+            self.wide_row = Some(begin_wide_row(row, fields, base.memory.budget()));
             return Some(Bytes::from_static(b","));
         }
         if rows.iter().map(|(row, count)| row.len() * *count as usize).sum::<usize>() > UNCOUNTED_BYTES_MAX {

@@ -147,7 +147,8 @@ impl Reply {
                 if row + 1 == batch.len() && bytes > WideRows::NARROW_BYTES_MAX {
                     let columns = batch.columns.clone().into_iter().zip(types.clone());
                     let values = columns.map(move |(column, ty)| (value_at(&column, row), ty));
-                    self.wide_row = Some(WIDE_ROWS.begin(bytes, &self.memory, |out| stream_row(values, out)).await);
+                    self.wide_row =
+                        Some(WIDE_ROWS.begin(bytes, &self.memory, move |out| stream_row(values.clone(), out)));
                 } else {
                     json.write_row(row, &mut out);
                 }
