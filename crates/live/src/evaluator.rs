@@ -16,6 +16,8 @@ use crate::stage::{self, ErrorCounts};
 
 /// What a row of a result costs beside its bytes.
 const ROW_BYTES: usize = 48;
+/// A new evaluator takes its rows in parts of about this size, since it makes several copies of each.
+const PART_BYTES: usize = 512 << 10;
 
 /// Why an evaluator can't go on. It must be given no more changes.
 #[derive(Debug)]
@@ -50,7 +52,19 @@ impl Evaluator {
             }
         };
         let mut evaluator = Evaluator { query, state, errors: ErrorCounts::default() };
-        evaluator.apply(found.rows, time)?;
+        if let State::Page(_) = evaluator.state {
+            // A window that has only some of its rows would be too short.
+            evaluator.apply(found.rows, time)?;
+            return Ok(evaluator);
+        }
+        let mut part = Changes::default();
+        for (row, count) in found.rows.iter() {
+            if part.as_bytes().len() >= PART_BYTES {
+                evaluator.apply(std::mem::take(&mut part), time)?;
+            }
+            part.push(row, count);
+        }
+        evaluator.apply(part, time)?;
         Ok(evaluator)
     }
 

@@ -30,7 +30,7 @@ use super::threads::acquire;
 use super::{LiveQuery, PLAN_BYTES_FREE};
 use crate::delta::Filter;
 use crate::ring::{Coverage, Run};
-use crate::{Deferred, Delta, compute};
+use crate::{Deferred, Delta, compute, lock};
 
 /// A light query takes this many bytes of rows on the thread that asks, in under a millisecond.
 const INLINE_BYTES_MAX: usize = 32 * 1024;
@@ -113,7 +113,7 @@ impl Instance {
             own_error: None,
             is_source_in_error: false,
             probe: live.query.probe(false).into(),
-            memory: QueryMemory::new(&live.shared),
+            memory: live.memory(),
             solvent_at: Instant::now(),
         };
         let (mut lookup, mut on_error) = (live.query.lookup.clone(), OnError::Refuse);
@@ -351,6 +351,7 @@ impl Instance {
     async fn put_back(&mut self, live: &LiveQuery, mut evaluator: Box<Evaluator>) -> Result<(), Halt> {
         let bytes = live.query.bytes.clamp(QUERY_BYTES, PLAN_BYTES_FREE) + evaluator.bytes();
         self.memory.resize(bytes, ROOM_WAIT_MAX).await.map_err(|why| live.denied(why))?;
+        self.memory.establish(&mut lock(&live.rows));
         self.follow_bound(live, &evaluator);
         self.own_error = evaluator.error().map(Arc::new);
         self.evaluator = Some(evaluator);
@@ -393,7 +394,7 @@ impl Instance {
         if followers.load(SeqCst) == 0 {
             return Err(Halt::Abandoned);
         }
-        let (shared, mut memory) = (live.shared.clone(), QueryMemory::new(&live.shared));
+        let (shared, mut memory) = (live.shared.clone(), live.memory());
         let supervised = tokio::task::spawn_blocking(move || {
             let turns = Rc::new(RefCell::new(turns));
             let own_turns = turns.clone();
@@ -487,7 +488,7 @@ impl LiveQuery {
         if few.bytes <= UNCLAIMED_BYTES_MAX {
             return Ok(Selected::All(few.changes, None));
         }
-        let (bytes, mut memory) = (few.bytes, QueryMemory::new(&self.shared));
+        let (bytes, mut memory) = (few.bytes, self.memory());
         drop(few);
         if bytes > BLAMELESS_BYTES_MAX || Box::pin(memory.resize(bytes, ROOM_WAIT_MAX)).await.is_err() {
             let changes = source.changes.clone();
@@ -674,7 +675,7 @@ impl LiveQuery {
                 {
                     Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
                     Some(found) => found,
-                    None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,
+                    None => self.shared.scan(self, route, lookup, at.epoch, on_error).await,
                 }
             };
             let Some(found) = self.shared.recall.unless_rerouted(source, &teams, find).await else { continue };

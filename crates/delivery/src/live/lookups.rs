@@ -17,6 +17,7 @@ use freshet_rows::lookup::{Collected, Collector, Lookup, Visible};
 use freshet_uplink::{Contents, Unread};
 use tokio::sync::oneshot;
 
+use super::LiveQuery;
 use super::memory::{Denied, QueryMemory};
 use crate::{Delivery, Route, Shared, Version, compute, lock};
 
@@ -217,17 +218,16 @@ impl Shared {
     /// A lookup's rows at some epoch from `least` on, by reading all rows of the source.
     pub(super) async fn scan(
         self: &Arc<Self>,
-        source: Source,
+        live: &LiveQuery,
         route: Route,
-        query: &Arc<Query>,
         lookup: &Lookup,
         least: Epoch,
         on_error: OnError,
     ) -> (Epoch, Result<Collected, Unread>) {
+        let (source, query) = (live.definition().source, &live.query);
         let ((reply, found), place) = (oneshot::channel(), Place { source, teams: route.teams().collect(), on_error });
         let (probe, collector) = (query.probe(false), Collector::new(lookup.clone(), query.layout.clone()));
-        let request =
-            ScanRequest { least, query: query.clone(), probe, collector, memory: QueryMemory::new(self), reply };
+        let request = ScanRequest { least, query: query.clone(), probe, collector, memory: live.memory(), reply };
         if self.live.lookups.scans.push(&place, request, SCANS_IN_FLIGHT_MAX) {
             tokio::spawn(self.clone().serve_scans(place));
         }

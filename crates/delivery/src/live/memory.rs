@@ -47,12 +47,14 @@ pub(super) struct QueryMemory {
     shared: Arc<Shared>,
     held: Claim,
     wanted: Claim,
+    /// The query has run, so the size of its rows is known.
+    is_established: bool,
 }
 
 impl QueryMemory {
-    pub fn new(shared: &Arc<Shared>) -> QueryMemory {
+    pub fn new(shared: &Arc<Shared>, is_established: bool) -> QueryMemory {
         let (held, wanted) = (shared.memory.main.claim(), shared.live.wanted_memory.claim());
-        QueryMemory { shared: shared.clone(), held, wanted }
+        QueryMemory { shared: shared.clone(), held, wanted, is_established }
     }
 
     pub fn bytes(&self) -> usize {
@@ -62,6 +64,12 @@ impl QueryMemory {
     /// The most that one query may hold.
     pub fn bytes_max(&self) -> usize {
         self.held.budget().capacity() / MEMORY_SHARE
+    }
+
+    /// Notes that it has the size of the query's rows, which this claim counts.
+    pub fn establish(&mut self, rows: &mut Claim) {
+        self.is_established = true;
+        rows.force(self.bytes());
     }
 
     /// For memory that is already allocated.
@@ -108,9 +116,11 @@ impl QueryMemory {
         Ok(())
     }
 
-    /// Whether a shortage of memory is due to the live queries, and this is one of the large ones.
+    /// Whether a shortage of memory is due to the live queries, and this is one of the large ones. One that has run is
+    /// judged by the queries' rows alone, and not by what they need for a moment.
     pub fn is_to_blame(&self) -> bool {
-        self.wanted.budget().claimed() > self.held.budget().capacity() && self.is_large()
+        let queries = if self.is_established { &self.shared.live.rows_memory } else { self.wanted.budget() };
+        queries.claimed() > self.held.budget().capacity() && self.is_large()
     }
 
     fn is_large(&self) -> bool {
@@ -149,7 +159,7 @@ mod tests {
         let clock = Clock::Simulated { origin: Timestamp(0), at: Instant::now() };
         let (uplink, _) = freshet_uplink::connect("g".into(), store, Network::over(Silence), clock);
         let shared = crate::start(uplink, NonZeroU32::MAX, Budget::new(96 << 20)).0.0;
-        let [mut first, mut second, mut third] = [(); 3].map(|()| QueryMemory::new(&shared));
+        let [mut first, mut second, mut third] = [(); 3].map(|()| QueryMemory::new(&shared, false));
         let mut changes = shared.memory.main.claim();
         first.force(30 << 20);
         second.force(30 << 20);
@@ -160,5 +170,12 @@ mod tests {
         assert_eq!(second.resize(32 << 20, ROOM_WAIT_MAX).await, Err(Denied::Crowded));
         changes.force(0);
         assert_eq!(third.resize(40 << 20, ROOM_WAIT_MAX).await, Err(Denied::TooCostly));
+
+        drop(third);
+        let (mut restarting, mut rows) = (QueryMemory::new(&shared, true), shared.live.rows_memory.claim());
+        rows.force(75 << 20);
+        assert_eq!(restarting.resize(40 << 20, ROOM_WAIT_MAX).await, Ok(()), "the rows of all queries fit");
+        rows.force(100 << 20);
+        assert_eq!(restarting.resize(41 << 20, ROOM_WAIT_MAX).await, Err(Denied::TooCostly));
     }
 }

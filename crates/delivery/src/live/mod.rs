@@ -37,6 +37,7 @@ use tokio::time::Instant;
 
 pub(crate) use arrangements::Arrangements;
 use instance::{Halt, Instance};
+use memory::{BLAMELESS_BYTES_MAX, QueryMemory};
 use threads::{Share, Threads};
 
 use crate::channel::{Channel, OVERDRAFT_FOR_DELTAS_BYTES, Shape, State};
@@ -54,6 +55,8 @@ const BASE_AGE_MAX: Duration = Duration::from_secs(1);
 /// A poller's queries are kept this long for its next call.
 const LINGER: Duration = Duration::from_secs(10);
 const WAKING_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A query waits no longer for its turn to start afresh, since the one before it may be waiting for a dead pool.
+const RESTART_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// A live query claims the memory of its plan with that of its rows, up to this size.
 pub const PLAN_BYTES_FREE: usize = 16 * 1024;
@@ -141,6 +144,10 @@ pub(crate) struct LiveQueries {
     threads: Threads,
     /// Only counts what they hold or are waiting for.
     wanted_memory: Budget,
+    /// Only counts the rows that each had after its last step, also while it starts afresh.
+    rows_memory: Budget,
+    /// Large queries take turns to start afresh, since each would otherwise get halfway.
+    restart_turn: tokio::sync::Mutex<()>,
     /// Only counts the parts of large epochs that they are working on.
     parts_memory: Budget,
     large_steps: parts::LargeSteps,
@@ -160,13 +167,15 @@ struct Lingering {
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
         let (by_identity, lingering, lookups, threads, large_steps, shortage, over_time) = Default::default();
-        let [wanted_memory, parts_memory] = [usize::MAX; 2].map(Budget::new);
+        let [wanted_memory, rows_memory, parts_memory] = [usize::MAX; 3].map(Budget::new);
         LiveQueries {
             by_identity,
             lingering,
             lookups,
             threads,
             wanted_memory,
+            rows_memory,
+            restart_turn: Default::default(),
             parts_memory,
             large_steps,
             shortage,
@@ -230,6 +239,8 @@ pub(crate) struct LiveQuery {
     identity: Identity,
     query: Arc<Query>,
     _plan_memory: Option<Claim>,
+    /// Its part of [`LiveQueries::rows_memory`]. It is empty unless the query has started and has not ended.
+    rows: Mutex<Claim>,
     _over_time: Option<Arc<()>>,
     source: Arc<Channel>,
     /// Its ring has the result's changes up to the instance's epoch. It is empty at epoch 0 until the query has started.
@@ -346,6 +357,7 @@ impl LiveQuery {
             identity: identity.clone(),
             query,
             _plan_memory: plan.memory,
+            rows: shared.live.rows_memory.claim().into(),
             _over_time: over_time,
             source,
             output,
@@ -374,6 +386,11 @@ impl LiveQuery {
 
     pub fn definition(&self) -> &Definition {
         &self.identity.0
+    }
+
+    /// An empty claim.
+    fn memory(&self) -> QueryMemory {
+        QueryMemory::new(&self.shared, lock(&self.rows).bytes() > 0)
     }
 
     fn share(&self) -> Share {
@@ -449,7 +466,10 @@ impl LiveQuery {
         let mut state = self.output.state();
         match outcome {
             Ok(instance) => *lock(&self.slot) = instance.map_or(Slot::Unstarted, Slot::Idle),
-            Err(failure) => state.ring.fail(failure),
+            Err(failure) => {
+                state.ring.fail(failure);
+                lock(&self.rows).force(0);
+            }
         }
         drop(state);
         self.output.recalled.send_replace(());
@@ -492,6 +512,9 @@ impl LiveQuery {
 
     /// Starts the output afresh at an epoch. If that is later than `wanted`, subscribers from there get a snapshot.
     async fn start(&self, epoch: Epoch, wanted: Epoch) -> Result<Box<Instance>, Halt> {
+        let is_large = lock(&self.rows).bytes() > BLAMELESS_BYTES_MAX;
+        let turn = tokio::time::timeout(RESTART_WAIT_MAX, self.shared.live.restart_turn.lock());
+        let _turn = if is_large { turn.await.ok() } else { None };
         let instance = Instance::load(self, epoch).await?;
         let mut state = self.output.state();
         state.ring = Ring::new(epoch);
