@@ -98,6 +98,7 @@ pub(crate) struct Survey {
     view: ViewId,
     after: Epoch,
     upto: Epoch,
+    team: TeamId,
     generation: Generation,
     /// The members that have any of the changes.
     holders: Vec<Rank>,
@@ -120,8 +121,9 @@ impl Survey {
                 *sizes.entry(size.epoch).or_default() += size.bytes as usize;
             }
         }
-        let run = Run { is_left_out: false, ..Runs::new(uplink, team, gather(answers)?, after, upto).await.take(view) };
-        Some(Survey { view, after, upto, generation, holders, sizes, run })
+        let mut runs = Runs::new(uplink, team, gather(answers)?, after, upto).await;
+        let run = Run { is_left_out: false, ..runs.take(view) };
+        Some(Survey { view, after, upto, team: runs.team, generation, holders, sizes, run })
     }
 
     /// The memory that its changes need.
@@ -146,7 +148,7 @@ impl Survey {
 
     /// Leaves the changes with the workers, and only tells which epochs have any.
     pub fn leave_unread(self) -> Run {
-        Run { unheld: self.sizes.into_keys().collect(), ..self.run }
+        Run { unheld: self.sizes.into_keys().map(|epoch| (epoch, self.team.clone())).collect(), ..self.run }
     }
 
     /// Reads the changes, for which `memory` has been claimed. `None` if the generation ends, or if the view or its changes

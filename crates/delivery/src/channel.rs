@@ -43,9 +43,15 @@ pub(crate) struct Memory {
     pub main: Budget,
     /// For the deltas of readers who are behind. Each wants one of its own, and they must not crowd out the others.
     pub catching_up: Budget,
+    /// Counts the changes that relays take back. A relay holds those while it waits for room, so they must not fill `main`.
+    pub undoing: Budget,
 }
 
 impl Memory {
+    pub fn new(main: Budget) -> Memory {
+        Memory { catching_up: Budget::new(main.capacity() / 4), undoing: Budget::new(main.capacity() / 2), main }
+    }
+
     /// The most that one view may change by in one epoch. There is room for the changes and for a lean delta.
     pub fn epoch_bytes_max(&self) -> usize {
         self.merged_bytes_max().max(PROMISED_BYTES.min(self.main.capacity() / 4 * 3))
@@ -276,7 +282,7 @@ impl State {
     }
 
     /// Whether the changes of `after + 1 ..= upto` are all here, and few enough to be merged into a base.
-    fn can_merge(&self, memory: &Memory, after: Epoch, upto: Epoch) -> bool {
+    pub fn can_merge(&self, memory: &Memory, after: Epoch, upto: Epoch) -> bool {
         let bytes = self.ring.held_between(after, upto).map(|(_, rows)| rows.len()).sum::<usize>();
         self.ring.first_unheld(after, upto).is_none() && bytes <= memory.merged_bytes_max()
     }
@@ -311,9 +317,12 @@ impl State {
     /// the message can't, or have had no room. Then no large one is made, since it would take the room that those need.
     pub fn check_held(&mut self, after: Epoch, upto: Epoch, is_cramped: bool) -> Result<(), Shortage> {
         if let Some(unheld) = self.ring.first_unheld(after, upto) {
+            // A fork has the changes of a whole run in the run's first epoch, where no delta can end.
+            let has_later_changes =
+                self.ring.first_unheld(unheld, upto).is_some() || self.ring.held_between(unheld, upto).len() > 0;
             return Err(match self.ring.held_between(after, unheld).next_back() {
                 Some((before, _)) => Shortage::TooLarge(*before),
-                None if unheld < upto => Shortage::TooLarge(unheld),
+                None if has_later_changes => Shortage::TooLarge(unheld),
                 None => Shortage::Deferred(unheld),
             });
         }

@@ -20,7 +20,8 @@ use crate::changes::Survey;
 use crate::channel::{Channel, OVERDRAFT_FOR_DELTAS_BYTES, State};
 use crate::delta::Filter;
 use crate::keeper::{Keeper, Keeping};
-use crate::{CutShort, Delta, Shared, compute};
+use crate::readable::Skips;
+use crate::{CutShort, Delta, Route, Shared, compute};
 
 /// The workers keep the changes for this long after they were last needed. They would anyway, but for a lack of room.
 const IDLE_MAX: Duration = Duration::from_secs(60);
@@ -65,10 +66,11 @@ impl Deferred {
         filter: &Filter,
     ) -> Deferred {
         state.remote_epochs.retain(|remote| remote.strong_count() > 0);
-        let is_usable = |it: &Keeper| it.epoch == epoch && it.route == state.route && it.keeping().0 != Keeping::Lapsed;
+        let route = holders(shared, state, epoch);
+        let is_usable = |it: &Keeper| it.epoch == epoch && it.route == route && it.keeping().0 != Keeping::Lapsed;
         let known = state.remote_epochs.iter().filter_map(Weak::upgrade).find(|it| is_usable(&it.keeper));
         let remote = known.unwrap_or_else(|| {
-            let keeper = Keeper::of_changes(&shared.uplink, state.route.clone(), channel.id, epoch, IDLE_MAX);
+            let keeper = Keeper::of_changes(&shared.uplink, route, channel.id, epoch, IDLE_MAX);
             let remote = Arc::new(RemoteEpoch { keeper, bytes: 0.into(), loaded: Mutex::default() });
             state.remote_epochs.push(Arc::downgrade(&remote));
             remote
@@ -181,6 +183,19 @@ impl Deferred {
         claim.force(bytes);
         Ok(claim)
     }
+}
+
+/// The teams whose changes of an epoch are those that the ring stands for. The view may have left them since. A fork that has
+/// skipped that epoch or the one before has other changes there than any other team.
+fn holders(shared: &Shared, state: &State, epoch: Epoch) -> Route {
+    let (ends, holder) = ([Epoch(epoch.0 - 1), epoch], state.ring.holder_of(epoch));
+    let fork = ends.iter().find_map(|end| state.ring.skipped_by(*end));
+    if let Some(team) = fork.or(holder.filter(|team| state.route.server(team).is_none())) {
+        return Route::of_team(team.clone());
+    }
+    let cluster = shared.uplink.cluster();
+    let mut skipping = state.route.teams().filter(|team| !Skips::of(&cluster, team, ends[0], epoch).is_empty());
+    skipping.try_fold(state.route.clone(), |route, team| route.without(&team)).unwrap_or_else(Route::default_team)
 }
 
 /// A message can't be taken back, and a delta is never empty. So none is begun before the workers keep all its parts, and

@@ -106,7 +106,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         nothing,
         pacer: pacer::Pacer::default(),
         subscribers: AtomicUsize::new(0),
-        memory: channel::Memory { catching_up: Budget::new(memory.capacity() / 4), main: memory },
+        memory: channel::Memory::new(memory),
     });
     let delivery = Delivery(shared.clone());
     (delivery, async move {

@@ -15,6 +15,8 @@ use crate::{CutShort, Deferred, Delta, Shape, Snapshot};
 
 /// [`Json::fill`] stops at this size, so a large message is never held whole for one client.
 const PIECE_BYTES_MAX: usize = 32 * 1024;
+/// The error code for a subscriber who learns of a stop only after the `RESUME`.
+pub(crate) const VIEW_RESUMED: &str = "view_resumed";
 
 pub struct Message {
     pub epoch: PublicEpoch,
@@ -223,7 +225,11 @@ impl Reason {
 
     fn json(&self) -> String {
         let Reason::ViewFailed(failure) = self else { return json!(self.name()).to_string() };
-        let error = json!({"code": failure.code, "message": failure.message, "hint": failure.hint()});
+        let hint = match &*failure.code {
+            VIEW_RESUMED => "It is running again. Subscribe without `after`, to begin with a snapshot.",
+            _ => failure.hint(),
+        };
+        let error = json!({"code": failure.code, "message": failure.message, "hint": hint});
         format!(r#"{},"error":{error}"#, json!(self.name()))
     }
 }

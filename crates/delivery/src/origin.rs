@@ -16,6 +16,7 @@ use freshet_plan::{Catalog, Dropped, Relation};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 
+use crate::message::VIEW_RESUMED;
 use crate::subscribe::Resolved;
 use crate::subscription::Followed;
 use crate::{InError, Interest, Reason, Refusal, Shared, Version};
@@ -143,12 +144,28 @@ impl Origin {
         }
     }
 
+    /// Her `end`, if something that she followed under an earlier version of the catalog has been stopped and resumed since.
+    /// Its rows from before the stop are gone, so no delta leads across that.
+    pub fn stop_since(&self, catalog: &Catalog, earlier: CatalogVersion) -> Option<Reason> {
+        let was_resumed = |relation: &Relation| match relation {
+            Relation::View(id) => catalog.views.get(id).is_some_and(|view| {
+                catalog.covers_as_of(*id).max(view.definition.named) <= earlier && earlier < view.created
+            }),
+            Relation::Table(id) => catalog.resumed.get(id).is_some_and(|resumed| earlier < *resumed),
+        };
+        let (name, ..) =
+            self.relations.iter().find(|(_, relation, usage)| *usage != Usage::Underlying && was_resumed(relation))?;
+        let message = format!("\"{name}\" was stopped after this epoch, and has been resumed");
+        Some(Failure::stopped(ViewId(0), VIEW_RESUMED, &message).into())
+    }
+
     pub fn set_members(&mut self, members: freshet_plan::Members) {
         self.has_new_members |= self.interest.planner.as_ref().is_some_and(|planner| planner.set_members(members));
     }
 
-    /// Looks at the newest catalog, for a subscriber who holds this epoch. It is safe to cancel.
-    pub async fn renew(&mut self, shared: &Arc<Shared>, held: Option<Epoch>) -> Renewal {
+    /// Looks at the newest catalog, for a subscriber who holds this epoch. Unless she `holds_rows`, she is waiting for a
+    /// snapshot anyway. It is safe to cancel.
+    pub async fn renew(&mut self, shared: &Arc<Shared>, held: Option<Epoch>, holds_rows: bool) -> Renewal {
         let Ok(version) = shared.catalogs.newest().await else { return Renewal::Unknown };
         let is_unchanged = |(name, relation, usage): &(String, Relation, Usage)| {
             version.catalog.defined_in(*relation).is_some_and(|it| it <= self.checked)
@@ -178,6 +195,9 @@ impl Origin {
         // She may use former names even if she holds nothing yet.
         match shared.resolve(self.interest.clone(), held.or(Some(version.since)), &version, true).await {
             Ok(Resolved::Following(followed, origin)) => {
+                if let Some(stop) = origin.stop_since(&version.catalog, self.checked).filter(|_| holds_rows) {
+                    return Renewal::Ended(stop);
+                }
                 *self = *origin;
                 if are_unchanged {
                     Renewal::Refiltered(followed)

@@ -4,7 +4,7 @@
 //! at the floor when older changes are recalled from the workers; it never has a gap. But of an epoch that had no room
 //! it only notes that there are changes, which [`crate::deferred`] gets from the workers.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, vec_deque};
+use std::collections::{BTreeMap, VecDeque, vec_deque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,8 +19,9 @@ use crate::readable::Skips;
 pub(crate) struct Run {
     /// By epoch, leaving out those without a change.
     pub changes: Vec<(Epoch, Bytes)>,
-    /// The epochs whose changes are not in `changes`, because the gateway has no room for them.
-    pub unheld: Vec<Epoch>,
+    /// The epochs whose changes are not in `changes`, because the gateway has no room for them, each with the team
+    /// that has them.
+    pub unheld: Vec<(Epoch, TeamId)>,
     /// The error in force when the range begins, and each change of it, by the epoch from which it holds.
     pub errors: Errors,
     /// The view is stopped or dropped, so that the workers' silence about it does not mean that nothing changed.
@@ -56,7 +57,7 @@ pub(crate) struct Ring {
     floor: Epoch,
     head: Epoch,
     changes: VecDeque<(Epoch, Bytes)>,
-    unheld: BTreeSet<Epoch>,
+    unheld: BTreeMap<Epoch, TeamId>,
     bytes: usize,
     errors: Errors,
     skips: Skips,
@@ -74,7 +75,7 @@ impl Ring {
             floor: head,
             head,
             changes: VecDeque::new(),
-            unheld: BTreeSet::new(),
+            unheld: BTreeMap::new(),
             bytes: 0,
             errors: Errors::new(),
             skips: Skips::default(),
@@ -120,7 +121,12 @@ impl Ring {
 
     /// The first epoch of `after + 1 ..= upto` whose changes only the workers have.
     pub fn first_unheld(&self, after: Epoch, upto: Epoch) -> Option<Epoch> {
-        self.unheld.range(after.next()..).next().copied().filter(|epoch| *epoch <= upto)
+        self.unheld.range(after.next()..).next().map(|(epoch, _)| *epoch).filter(|epoch| *epoch <= upto)
+    }
+
+    /// The team that has an epoch's changes, if the ring has not.
+    pub fn holder_of(&self, epoch: Epoch) -> Option<&TeamId> {
+        self.unheld.get(&epoch)
     }
 
     /// The changes of `after + 1 ..= upto`, which must all be held.
@@ -188,7 +194,7 @@ impl Ring {
             run.changes.retain(|(epoch, _)| *epoch > self.head);
             self.bytes += run.changes.iter().map(|(_, rows)| rows.len()).sum::<usize>();
             self.changes.extend(run.changes);
-            self.unheld.extend(run.unheld.into_iter().filter(|epoch| *epoch > self.head));
+            self.unheld.extend(run.unheld.into_iter().filter(|(epoch, _)| *epoch > self.head));
             self.errors.extend(run.errors);
             let old_head = std::mem::replace(&mut self.head, upto);
             if self.errors_are_barriers
@@ -231,7 +237,7 @@ impl Ring {
                 self.bytes += rows.len();
                 self.changes.push_front((epoch, rows));
             }
-            self.unheld.extend(run.unheld.into_iter().filter(|epoch| *epoch <= self.floor));
+            self.unheld.extend(run.unheld.into_iter().filter(|(epoch, _)| *epoch <= self.floor));
             self.errors.extend(run.errors);
             self.skips = run.skips.joined(self.floor, std::mem::take(&mut self.skips));
             self.floor = after;
@@ -252,7 +258,7 @@ impl Ring {
             self.bytes -= rows.len();
             self.floor = self.floor.max(epoch);
         }
-        self.unheld.retain(|epoch| *epoch > self.floor);
+        self.unheld.retain(|epoch, _| *epoch > self.floor);
         self.skips.forget_before(self.floor);
         while self.errors.keys().nth(1).is_some_and(|second| *second <= self.floor) {
             self.errors.pop_first();

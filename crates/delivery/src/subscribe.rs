@@ -12,8 +12,11 @@ use freshet_scalar::text::{JsonText, from_json};
 use crate::delta::Filter;
 use crate::live::LiveQuery;
 use crate::origin::{Origin, meaning};
+use crate::recall::RETENTION;
 use crate::subscription::Followed;
-use crate::{Delivery, InError, LivePlan, NoCatalog, Planner, SUBQUERY_PREFIX, Shape, Shared, Subscription, Version};
+use crate::{
+    Delivery, InError, LivePlan, NoCatalog, Planner, Reason, SUBQUERY_PREFIX, Shape, Shared, Subscription, Version,
+};
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -94,6 +97,12 @@ impl Delivery {
         let after = held.map(|(Ok(epoch) | Err(epoch))| epoch);
         Ok(match self.0.resolve(interest.clone(), after, &version, false).await? {
             Resolved::Following(followed, origin) => {
+                if let Some(Ok(held)) = held.filter(|_| !interest.wants_snapshot)
+                    && let Some(then) = self.0.catalog_of_resumable(held)
+                    && let Some(stop) = origin.stop_since(&version.catalog, then)
+                {
+                    return Ok(Subscription::over(self.0.clone(), held, stop));
+                }
                 let mut subscription = Subscription::new(self.0.clone(), followed, Some(origin), after, interest.every);
                 match interest.after.zip(held) {
                     Some((lost, Err(before_gap))) => subscription.come_from_lost_epoch(lost, before_gap),
@@ -102,12 +111,19 @@ impl Delivery {
                 }
                 subscription
             }
-            Resolved::Dropped(last) => Subscription::dropped(self.0.clone(), last),
+            Resolved::Dropped(last) => Subscription::over(self.0.clone(), last, Reason::ViewDropped),
         })
     }
 }
 
 impl Shared {
+    /// The catalog's version at an epoch, unless that is so old that it gets a snapshot in any case.
+    fn catalog_of_resumable(&self, epoch: Epoch) -> Option<CatalogVersion> {
+        let cluster = self.uplink.cluster();
+        let (then, newest) = (cluster.at_or_before(epoch)?.catalog.version, cluster.newest()?.catalog.version);
+        (then == newest || !cluster.has_aged(epoch, RETENTION)).then_some(then)
+    }
+
     /// A query or a filter that does not fit its relation is refused, unless it may have fitted an earlier definition.
     /// It is then in error until another one fits it. That is always so if the subscription `is_running`.
     ///

@@ -36,6 +36,8 @@ use crate::{Body, InError, Message, Reason, Shared};
 const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
 /// Even a poller that does not want to wait for news waits this long for what is only being recalled.
 const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
+/// But she waits only this long for workers that are known to be away.
+const STALL_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A stream that has not been looked at for this long may have to recall what it has missed.
 const ABSENCE_MIN: Duration = Duration::from_secs(1);
 /// For the coordinator to confirm a drop. The subscriber gets her `progress` in time all the same, and it is asked again.
@@ -70,9 +72,11 @@ impl Followed {
 pub struct Subscription {
     shared: Arc<Shared>,
     followed: Box<[Followed]>,
-    /// `None` if it only has to tell of a drop, or is part of a [`Handover`].
+    /// `None` if it only has to tell of its end, or is part of a [`Handover`].
     origin: Option<Box<Origin>>,
     position: Position,
+    /// Why it is [`Position::Over`].
+    farewell: Option<Reason>,
     /// The client holds this epoch, which is not of this log. She is told of no other before her snapshot.
     lost: Option<PublicEpoch>,
     /// The epoch that its live queries are being brought to. If it went for the newest whenever it woke, a subscriber who
@@ -116,8 +120,8 @@ enum Position {
     /// The client came back with this epoch, and has not been taken further yet.
     Resumed(Epoch),
     Holding(Epoch),
-    /// It came back to a view whose last epoch this was.
-    Dropped(Epoch),
+    /// It came back to a view that was dropped or stopped after this epoch.
+    Over(Epoch),
     Ended(Epoch),
 }
 
@@ -147,6 +151,7 @@ impl Subscription {
             followed,
             origin,
             position,
+            farewell: None,
             lost: None,
             target: None,
             every,
@@ -165,9 +170,10 @@ impl Subscription {
         }
     }
 
-    pub(crate) fn dropped(shared: Arc<Shared>, last: Epoch) -> Self {
+    /// One that only tells of its end.
+    pub(crate) fn over(shared: Arc<Shared>, last: Epoch, reason: Reason) -> Self {
         let mut subscription = Subscription::new(shared, Box::default(), None, None, Duration::ZERO);
-        subscription.position = Position::Dropped(last);
+        (subscription.position, subscription.farewell) = (Position::Over(last), Some(reason));
         subscription
     }
 
@@ -195,7 +201,7 @@ impl Subscription {
 
     fn epoch(&self) -> Option<Epoch> {
         match self.position {
-            Position::Empty | Position::Dropped(_) => None,
+            Position::Empty | Position::Over(_) => None,
             Position::Resuming(epoch)
             | Position::Stranded(epoch)
             | Position::Resumed(epoch)
@@ -204,7 +210,7 @@ impl Subscription {
         }
     }
 
-    /// Of its views, in the order named. None if it only has to tell of a drop, nor of those that are unfit.
+    /// Of its views, in the order named. None if it only has to tell of its end, nor of those that are unfit.
     pub fn shapes(&self) -> impl Iterator<Item = &crate::Shape> {
         self.followed.iter().map(|followed| &*followed.output().shape)
     }
@@ -267,7 +273,7 @@ impl Subscription {
         let is_up_to_date = match self.position {
             Position::Resumed(held) | Position::Holding(held) => held >= shown,
             Position::Empty | Position::Stranded(_) => false,
-            Position::Resuming(_) | Position::Dropped(_) | Position::Ended(_) => true,
+            Position::Resuming(_) | Position::Over(_) | Position::Ended(_) => true,
         };
         self.keep_queries(!is_up_to_date);
         message
@@ -331,9 +337,22 @@ impl Subscription {
             if !matches!(self.position, Position::Stranded(_)) {
                 *room_wait = self.room_wait();
             }
-            let patience = if recalled.is_some() { wait.max(RECALL_WAIT_MAX) } else { wait };
+            let patience = match recalled {
+                None => wait,
+                Some(_) if self.is_stalled() => wait.max(STALL_WAIT_MAX),
+                Some(_) => wait.max(RECALL_WAIT_MAX),
+            };
             timeout_at(start + patience, self.wait(recalled)).await.ok()?;
         }
+    }
+
+    /// Whether what she lacks waits for workers that are away, or for memory that others hold.
+    fn is_stalled(&self) -> bool {
+        self.all_followed().any(|followed| {
+            let route = followed.channel.state().route.clone();
+            route.is_stalled(&self.shared.uplink.cluster())
+                || followed.live.is_some() && self.shared.live.has_waiting_step()
+        })
     }
 
     /// Ends the stream for a reason of the caller's.
@@ -442,7 +461,8 @@ impl Subscription {
         if let Position::Ended(_) = self.position {
             return None;
         }
-        let renewal = self.origin.as_mut()?.renew(&self.shared, held).await;
+        let holds_rows = matches!(self.position, Position::Resuming(_) | Position::Resumed(_) | Position::Holding(_));
+        let renewal = self.origin.as_mut()?.renew(&self.shared, held, holds_rows).await;
         match (&renewal, self.position) {
             (Renewal::Swapped(new) | Renewal::Refiltered(new), Position::Holding(held)) => {
                 self.handover = Handover::new(&self.shared, &self.followed, new, held);
@@ -542,7 +562,7 @@ impl Subscription {
                 }
                 Step::Again
             }
-            Position::Dropped(last) => Step::Say(last, Body::End(Reason::ViewDropped)),
+            Position::Over(last) => Step::Say(last, Body::End(self.farewell.clone()?)),
             Position::Ended(_) => return None,
         })
     }

@@ -81,7 +81,11 @@ pub(crate) struct Server {
 impl Route {
     /// For tables, for views that are gone, and for statements that read nothing.
     pub fn default_team() -> Route {
-        let servers = [Server { team: TeamId::default(), since: CatalogVersion(0) }].into();
+        Route::of_team(TeamId::default())
+    }
+
+    pub(crate) fn of_team(team: TeamId) -> Route {
+        let servers = [Server { team, since: CatalogVersion(0) }].into();
         Route { servers, created: CatalogVersion(0), complete_from: Epoch(0) }
     }
 
@@ -112,6 +116,15 @@ impl Route {
 
     pub(crate) fn is_default_team(&self) -> bool {
         self.servers.iter().all(|server| server.team.is_default())
+    }
+
+    /// Whether every one of the teams has lost workers, and has no twin that goes on.
+    pub(crate) fn is_stalled(&self, cluster: &Cluster) -> bool {
+        let answers = |state| !matches!(state, ClusterState::Recovering | ClusterState::Unavailable);
+        let teams = cluster.status().into_iter().flat_map(|status| &status.teams);
+        !teams
+            .filter(|team| self.server(&team.name).is_some())
+            .any(|team| answers(team.state) || team.twins.iter().any(|twin| answers(twin.state)))
     }
 
     /// `None` if that was the only team.

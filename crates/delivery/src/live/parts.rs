@@ -174,8 +174,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn full_gateway_restarts_live_query() {
-        let (steps, memory) =
-            (LargeSteps::default(), Memory { main: Budget::new(96 << 20), catching_up: Budget::new(0) });
+        let (steps, memory) = (LargeSteps::default(), Memory::new(Budget::new(96 << 20)));
         let (mut rows_and_epoch, mut changes) = (memory.main.claim(), memory.main.claim());
         rows_and_epoch.force(104 << 20);
         let first = steps.begin(&memory, 40 << 20).await;

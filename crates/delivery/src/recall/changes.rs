@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::{Queue, Recaller, former_teams, rounds};
 use crate::Shared;
-use crate::changes::{self, Survey};
+use crate::changes::{self, Runs, Survey};
 use crate::channel::Channel;
 use crate::ring::Run;
 
@@ -28,7 +28,7 @@ const SMALL_RECALL_BYTES: usize = 64 * 1024;
 /// The answers to one question take at most one in so many of the budget's bytes. Larger views are read in pages.
 pub(super) const ANSWERS_SHARE: usize = 32;
 /// How long the workers keep changes, unless a view is over its budget.
-const RETENTION: Duration = Duration::from_secs(60);
+pub(crate) const RETENTION: Duration = Duration::from_secs(60);
 
 pub(super) async fn serve(recaller: &Recaller<'_>, queue: Queue) {
     let groups = rounds(queue).flat_map(|channels| stream::iter(by_epoch(channels))).boxed();
@@ -72,9 +72,16 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
         });
         if lacking.is_some()
             && let [channel] = group
-            && let Some((nearer, found)) = former_teams::recall(shared, channel, after, upto).await
         {
-            (after, runs) = (nearer, Some(found));
+            match recaller.unless_rerouted(group, former_teams::recall(shared, channel, after, upto)).await {
+                Some(Some((nearer, found))) => (after, runs) = (nearer, Some(found)),
+                Some(None) => {}
+                // It had just been forked off. Its new team is waited for, however long that takes over the epoch.
+                None => {
+                    finish(channel);
+                    continue;
+                }
+            }
         }
         // One view over its budget spoils the answer for all, so find it by halves.
         if runs.is_none() && group.len() > 1 && is_retained(after) {
@@ -84,9 +91,11 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
         let recalled =
             runs.iter().flat_map(|runs| runs.by_view.values()).flat_map(|run| &run.changes).map(|(_, rows)| rows.len());
         let (bytes, mut memory) = (recalled.sum::<usize>(), shared.memory.main.claim());
-        if !shared.memory.grow_for_view(&mut memory, bytes.saturating_sub(SMALL_RECALL_BYTES)).await {
-            for run in runs.iter_mut().flat_map(|runs| runs.by_view.values_mut()) {
-                run.unheld = std::mem::take(&mut run.changes).into_iter().map(|(epoch, _)| epoch).collect();
+        if !shared.memory.grow_for_view(&mut memory, bytes.saturating_sub(SMALL_RECALL_BYTES)).await
+            && let Some(Runs { team, by_view, .. }) = &mut runs
+        {
+            for run in by_view.values_mut() {
+                run.unheld = run.changes.drain(..).map(|(epoch, _)| (epoch, team.clone())).collect();
             }
         }
         let mut left_out = Vec::new();

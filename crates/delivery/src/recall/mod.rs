@@ -18,7 +18,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
-pub(crate) use changes::SPARING;
+pub(crate) use changes::{RETENTION, SPARING};
 
 use crate::channel::{Channel, State};
 use crate::{Shared, lock};

@@ -13,7 +13,7 @@ use freshet_protocol::gateway::{Notice, Request, Sealed, Verdict};
 use freshet_protocol::results::{Answer, Change, ChangeSize, Failure, Query, Question, Reply, Source};
 use freshet_protocol::status::Status;
 use freshet_protocol::*;
-use freshet_rows::{Changes, Codec};
+use freshet_rows::{Changes, Codec, Partitioner};
 use freshet_store::{Block, LeaderHint, Store};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -43,6 +43,8 @@ pub struct World {
     pub stalled: bool,
     /// The workers answer no question for now.
     pub is_silent: bool,
+    /// What the status says of the team.
+    pub state: status::ClusterState,
     /// The share of questions that are lost, refused, or answered by closing the connection.
     pub mishaps: f64,
     /// The workers leave these views out of their answers, so that their changes must be read in pages.
@@ -105,6 +107,7 @@ pub async fn start_with_memory(seed: u64, memory: Budget) -> (Handle, Delivery) 
         history: vec![vec![Rows::new(); VIEWS as usize]],
         stalled: false,
         is_silent: false,
+        state: Default::default(),
         mishaps: 0.0,
         large_views: Vec::new(),
         loses_pages: false,
@@ -194,7 +197,7 @@ impl World {
         self.done = if self.stalled { self.done } else { epoch };
         let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, ..Sealed::default() };
         self.notify(Notice::Sealed(vec![sealed]));
-        let teams = vec![status::TeamStatus { computed_epoch: self.done, ..Default::default() }];
+        let teams = vec![status::TeamStatus { computed_epoch: self.done, state: self.state, ..Default::default() }];
         self.notify(Notice::Status(
             Status { sealed_epoch: epoch, computed_epoch: self.done, teams, ..Status::default() }.into(),
         ));
@@ -227,7 +230,12 @@ impl World {
 
     /// Keys move between workers with each generation, and every third view's contents come in two pages.
     fn reply(&self, peer: &Peer, query: &Query) -> Reply {
-        let owner = |key: i64| Peer::Dialed((key + query.generation.0 as i64).rem_euclid(WORKERS).to_string().into());
+        let codec = Codec::keys(&TYPES[..1]);
+        let partitioner = Partitioner::new(freshet_plan::Placement::BY_HASH, codec.fields());
+        let vnode = |key: i64| partitioner.vnode(&codec.encode_values(&[Value::Int(key)]));
+        let owner = |key: i64| {
+            Peer::Dialed((i64::from(vnode(key).0) + query.generation.0 as i64).rem_euclid(WORKERS).to_string().into())
+        };
         let rows = |view: ViewId, epoch: u64, count: i64| {
             let owned = self.history[epoch as usize][view.0 as usize].iter().filter(|(key, _)| owner(**key) == *peer);
             owned.map(move |(key, value)| {
@@ -280,11 +288,12 @@ impl World {
                 }
             }
             Question::Contents { source: Source::View(view), epoch, from, .. } if epoch.0 + READABLE >= self.done.0 => {
-                let cut = if view.0 % 3 == 0 { KEYS / 2 } else { KEYS };
-                let page = rows(*view, epoch.0, 1).filter(|(key, ..)| (*key < cut) == (*from == Vnode(0)));
+                let cut = if view.0 % 3 == 0 { VNODES / 2 } else { VNODES };
+                let page =
+                    rows(*view, epoch.0, 1).filter(|(key, ..)| (vnode(*key).index() < cut) == (*from == Vnode(0)));
                 Reply::Contents {
                     rows: net(page.collect()),
-                    next: (*from == Vnode(0) && cut < KEYS).then_some(Vnode(1)),
+                    next: (*from == Vnode(0) && cut < VNODES).then_some(Vnode(1)),
                     failure: None,
                 }
             }
