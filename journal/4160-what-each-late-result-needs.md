@@ -24,3 +24,8 @@ These known issues stay. We read the code behind each for a wrong decision, a ne
 ## The replay of five seconds (W8)
 
 A checkpoint is put off beyond a second only while its replay would take under half a second. One second of input at full load takes longer than that, so the bound on the delay did not grow. The manual now states it as work.
+
+## A forked view in a flood
+
+The promise check's `overload` passed with default settings in both of our runs, before and after these fixes, at loads of up to 74 and 58. So we did not reproduce its breach of P40, and changed nothing.
+By a reading of `seal/rations.rs`, a new fork's tables take all input until it is 3 s behind, which can be over a minute of its work. A ration from the start would also hold a bulk load back for a view that only spins. We did not build that.

@@ -156,5 +156,25 @@ def twentieth_worker_moves_more_than_its_share():
         return bool(until(lambda: moved() > 4096 * (1 / (workers + 1) + 0.05), 30)), f"{moved()} of 4096 vnodes have moved"
 
 
+@bug
+def cut_off_resume_stops_running_view():
+    """A view that is behind in its fork stays stopped for good if the gateway of its RESUME is restarted."""
+    with Cluster(workers=1, gateways=2) as cluster:
+        cluster.run(f"CREATE TABLE t (id int PRIMARY KEY, n int); CREATE MATERIALIZED VIEW v AS SELECT max({SPIN}) FROM t")
+        for attempt in range(1, 4):
+            cluster.run("INSERT INTO t VALUES (1, 900000)")
+            assert until(lambda: any(fork["lag_ms"] > 3000 for fork in cluster.status().get("forks", [])), 30)
+            cluster.send("t", [{"id": 1, "n": 1}])
+            request = spawn(lambda: cluster.sql("ALTER MATERIALIZED VIEW v RESUME", via="g2"))
+            while request.is_alive() and (CONTROL or not cluster.status().get("stopped_views")):
+                pass
+            cluster.restart("g2")
+            if not until(lambda: cluster.sql("TABLE v", timeout=3)[0] == 200, 60):
+                stops = cluster.status()["stops"]
+                return bool(stops), f"in attempt {attempt}, the stops are {stops}"
+            assert until(lambda: not cluster.forked(), 30)
+        return False, "the view ran again after each RESUME"
+
+
 if __name__ == "__main__":
     main()

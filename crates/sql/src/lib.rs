@@ -25,9 +25,9 @@ use freshet_plan::{Catalog, Expr, PendingSwap, Reader, Relation, SearchPath, Typ
 pub use command::*;
 use define::Definer;
 pub use define::infer::{ForeignTable, Question};
-pub use define::plan_anew;
 pub use define::policy_indexes::PolicyIndexes;
 pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap, swap_request};
+pub use define::{BEING_RESUMED, plan_anew};
 pub use environment::{Environment, Evaluate};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;

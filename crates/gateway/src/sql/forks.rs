@@ -72,6 +72,12 @@ pub(super) fn is_stranded(failure: &Failure) -> bool {
     *failure.code == *Condition::NOT_IN_PREREQUISITE_STATE.code
 }
 
+/// The views that `RESUME` has stopped in their forks, as the first of its two steps.
+fn half_resumed(catalog: &Catalog) -> Vec<ViewId> {
+    let stops = catalog.left_stopped.iter().filter(|(_, stop)| stop.message == freshet_sql::BEING_RESUMED);
+    stops.map(|(view, _)| *view).filter(|view| catalog.views.contains_key(view)).collect()
+}
+
 impl Gateway {
     /// The origins of the [stranded](is_stranded) views that are newer than this version. A staged one is left to its request.
     pub(super) async fn stranded_since(&self, version: CatalogVersion) -> crate::Result<Vec<ViewId>> {
@@ -81,18 +87,25 @@ impl Gateway {
         Ok(stranded.filter(is_due).map(|view| catalog.origin(view)).collect())
     }
 
-    /// Resumes the stranded views that no request waits for, such as one that has just come to share the kernel of a view
-    /// that spins. It never returns.
+    /// The origins of the stranded views, and of those that a `RESUME` has stopped and has yet to start again.
+    async fn awaiting_resumption(&self) -> crate::Result<Vec<ViewId>> {
+        let mut origins = self.stranded_since(CatalogVersion(0)).await?;
+        let catalog = &self.delivery.catalogs().newest().await?.catalog;
+        origins.extend(catalog.with_readers(&half_resumed(catalog)).into_iter().map(|view| catalog.origin(view)));
+        Ok(origins)
+    }
+
+    /// Resumes the views that [await that](Self::awaiting_resumption), if no request does. It never returns.
     pub(crate) async fn resume_stranded_views(self) {
         let has_any = |cluster: &Cluster| {
-            cluster.status()?.teams.iter().flat_map(|team| &team.view_stops).any(is_stranded).then_some(())
+            let has_stranded = cluster.status()?.teams.iter().flat_map(|team| &team.view_stops).any(is_stranded);
+            (has_stranded || !half_resumed(&self.delivery.catalogs().held().catalog).is_empty()).then_some(())
         };
         let mut seen = Vec::new();
         loop {
             tokio::time::sleep(STRANDED_PATIENCE).await;
             self.uplink.until(has_any).await;
-            let mut due =
-                std::mem::replace(&mut seen, self.stranded_since(CatalogVersion(0)).await.unwrap_or_default());
+            let mut due = std::mem::replace(&mut seen, self.awaiting_resumption().await.unwrap_or_default());
             due.retain(|view| seen.contains(view));
             let resume = async { self.resume_each(&self.start_statement(&Grant::default())?, &due).await };
             if !due.is_empty()

@@ -37,6 +37,7 @@ use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::ast;
 
+pub use self::resume::BEING_RESUMED;
 pub use self::source::{is_shared, options_of_source};
 use crate::bind::{Binder, Mention, Parameters};
 use crate::limits::on_large_stack;

@@ -14,6 +14,9 @@ use super::Definer;
 use crate::syntax::RelationKind;
 use crate::{Condition, Error, Result};
 
+/// The message of the stop with which `RESUME` takes a view out of its fork. Any gateway resumes a view that has it.
+pub const BEING_RESUMED: &str = "it was behind in its fork, and is being resumed";
+
 impl Definer<'_> {
     pub(super) fn resume(&mut self, kind: RelationKind, name: &str, cascades: bool) -> Result<bool> {
         let nameless =
@@ -77,7 +80,7 @@ impl Definer<'_> {
         let readers = catalog.with_readers(&[view]);
         self.to_resume = readers.iter().filter(|id| must_be_named(id)).map(|id| catalog.origin(*id)).collect();
         let failure = self.stops.views.get(&view).and_then(|pools| pools.values().next());
-        let stuck = Failure::stopped(view, "cpu_limit_exceeded", "it was behind in its fork, and is being resumed");
+        let stuck = Failure::stopped(view, "cpu_limit_exceeded", BEING_RESUMED);
         let failure = failure.or(self.stops.stuck.contains(&view).then_some(&stuck));
         Ok(failure.is_some_and(|failure| self.catalog.left_stopped.insert(view, failure.clone()).is_none()))
     }
