@@ -144,14 +144,15 @@ impl Origin {
         }
     }
 
-    /// Her `end`, if something that she followed under an earlier version of the catalog has been stopped and resumed since.
+    /// Her `end`, if a view that she followed under an earlier version of the catalog has been stopped and resumed since.
     /// Its rows from before the stop are gone, so no delta leads across that.
     pub fn stop_since(&self, catalog: &Catalog, earlier: CatalogVersion) -> Option<Reason> {
         let was_resumed = |relation: &Relation| match relation {
             Relation::View(id) => catalog.views.get(id).is_some_and(|view| {
                 catalog.covers_as_of(*id).max(view.definition.named) <= earlier && earlier < view.created
             }),
-            Relation::Table(id) => catalog.resumed.get(id).is_some_and(|resumed| earlier < *resumed),
+            // Only another pool's copy of it may have been stopped. Its `RESUME` counts as a redefinition.
+            Relation::Table(_) => false,
         };
         let (name, ..) =
             self.relations.iter().find(|(_, relation, usage)| *usage != Usage::Underlying && was_resumed(relation))?;
