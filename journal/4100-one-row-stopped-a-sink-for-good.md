@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | A text with a NUL | PostgreSQL stores none. | The sink writes U+FFFD and the noncharacter U+FDD0. It doubles each U+FDD0 that follows a NUL or U+FFFD anyway, so no two keys merge. |
 | A key of over 2,700 bytes | The sink's own `UNIQUE` constraint can't index it. | The row goes to an inheriting table with hash indexes, which is created when the first such key comes. |
-| A `json` of 30,000 levels | PostgreSQL's parser runs out of stack. | A batch is refused beyond 5,000 levels. A cast is not, since imported views must compute what they did before. |
+| A `json` of 30,000 levels | PostgreSQL's parser runs out of stack. | A limit for batches was tried, and [undone](4110-what-a-test-of-these-fixes-found.md). The case still stands. |
 | A record of 17 MB | The sink's producer had a limit of 16 MiB, whatever the topic took. | The library's limits are as high as they go, and the sink bounds its queue itself. |
 
 **What lost, on paper.** To refuse a NUL at the input breaks what the manual promises, and leaves the stored ones. To put such rows aside would make the table differ from its view.

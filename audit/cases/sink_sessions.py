@@ -1,7 +1,7 @@
 """How a sink's writes to PostgreSQL differ from any other writer's. CONTROL=1 leaves each trigger out."""
 
 from connectors_rig import Postgres, have_sent, sinks
-from rig import CONTROL, Cluster, bug, main
+from rig import CONTROL, Cluster, bug, main, until
 
 
 def is_held(cluster):
@@ -80,7 +80,11 @@ def deep_document_stops_appending_sink():
         depth = 30 if CONTROL else 100_000
         c.ask("POST", "/v1/tables/t/rows", b'{"j":' + b"[" * depth + b"]" * depth + b"}", "application/x-ndjson")
         c.run("INSERT INTO t VALUES ('1')")
-        return is_held(c)
+        assert until(lambda: have_sent(c, 1) or sinks(c)["s"]["problem"], 60)
+        problem = sinks(c)["s"]["problem"]
+        pg.run("ALTER TABLE v ALTER j TYPE text")
+        assert have_sent(c), "the remedy does not work"
+        return bool(problem), f"the sink's problem was {problem!r:.200}"
 
 
 if __name__ == "__main__":

@@ -71,7 +71,7 @@ def go_on(cluster):
 @bug
 def unrepeatable_epoch_is_netted():
     """A query shows an alert. Before the next checkpoint, its worker is replaced by one that is too small for that epoch."""
-    flags = {"coordinator": ["--checkpoint-interval", "20s"]}
+    flags = {"coordinator": ["--checkpoint-interval", "20s"], "worker": ["--view-cpu-limit", "1h"]}
     with Http() as hook, Cluster(workers=1, flags=flags) as c:
         send_alerts(c, hook, f"AS {GREEDY}")
         c.run(f"INSERT INTO t VALUES (1, {1 if CONTROL else TOO_MANY})")
@@ -94,8 +94,8 @@ def smaller_pool_stops_sinks_view_alone():
         send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
         c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
         assert CONTROL or until(lambda: "stopping a view" in c.log("c1"), 90)
-        c.run("DELETE FROM t")
         show_and_delete(c, 1, 2, 3)
+        c.run("DELETE FROM t")
         c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
         go_on(c)
         return not {1, 2, 3} <= set(ids_sent(hook)), evidence(c, hook)
@@ -119,8 +119,8 @@ def dead_pools_epochs_stay_in_memory():
         send_alerts(c, hook, "WITH (pool = 'a') AS SELECT id, n FROM t")
         c.kill("a1")
         c.run("DROP SINK s;" * CONTROL + "ALTER POOL a SET (max_lag = '1 second')")
-        before, after = write(20_000), write(80_000)
-        return after > before + 8, f"80,000 batches took the coordinator from {before} to {after} MiB"
+        before, after = write(8_000), write(24_000)
+        return after > before + 3, f"24,000 batches took the coordinator from {before} to {after} MiB"
 
 
 if __name__ == "__main__":

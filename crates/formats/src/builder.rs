@@ -135,9 +135,6 @@ impl Builder {
     /// Reads a JSON value for which [`Self::reads_as_json`] holds. It must not be `null`.
     pub fn push_json(&mut self, json: &str) -> Result<()> {
         announce_items(json, self.ty);
-        if self.ty == Type::Json {
-            JsonText::check_depth(json)?;
-        }
         match &mut self.values {
             Values::Timestamp(values) | Values::TimestampTz(values) => {
                 values.append_value(timestamp_of_number(json, self.unit)?)
@@ -171,9 +168,6 @@ impl Builder {
             Values::Bytea(_) if matches!(self.ty, Type::Array(_)) && value.starts_with('[') => self.push_json(value)?,
             Values::Bytea(values) => {
                 announce_items(value, self.ty);
-                if self.ty == Type::Json {
-                    JsonText::check_depth(value)?;
-                }
                 values.append_option(bytes_of(text::parse(value, self.ty)?))
             }
             Values::Uuid(values) => values.append_value(text::uuid(value)?).expect("a UUID has 16 bytes"),

@@ -30,6 +30,7 @@ checks! {
     other_pools_alerts_hold_sink,
     other_views_trouble_loses_inserts,
     keyed_sink_of_fork_sends_nothing,
+    keyed_sink_waits_for_replaced_spinner,
     sink_without_snapshot_skips_its_request,
     sink_misses_first_epoch_of_new_view,
     resume_of_sink_is_undone,

@@ -31,25 +31,6 @@ impl<'a> JsonText<'a> {
         serde_json::from_str::<&RawValue>(text).map(|raw| Self(raw.get())).map_err(|_| invalid(text, Type::Json))
     }
 
-    /// For a new value of the type `json`. PostgreSQL can't read one that is much deeper, so it would stop a sink.
-    pub fn check_depth(text: &str) -> Result<()> {
-        const JSON_DEPTH_MAX: usize = 5000;
-        if text.len() <= 2 * JSON_DEPTH_MAX {
-            return Ok(());
-        }
-        let (mut bytes, mut depth, mut is_in_string) = (text.bytes(), 0usize, false);
-        while let Some(byte) = bytes.next().filter(|_| depth <= JSON_DEPTH_MAX) {
-            match (byte, is_in_string) {
-                (b'"', _) => is_in_string = !is_in_string,
-                (b'\\', true) => _ = bytes.next(),
-                (b'[' | b'{', false) => depth += 1,
-                (b']' | b'}', false) => depth = depth.saturating_sub(1),
-                _ => {}
-            }
-        }
-        Code::LimitExceeded.unless(depth <= JSON_DEPTH_MAX, "json can be nested 5,000 levels deep")
-    }
-
     /// The bytes of a value of the type `json`.
     pub(crate) fn stored(bytes: &'a [u8]) -> Self {
         Self(str::from_utf8(bytes).expect("JSON is text").trim_ascii())

@@ -85,8 +85,13 @@ pub(super) fn review_backlogs(catalog: &mut Catalog) {
 }
 
 pub(crate) fn owed_to_sinks(catalog: &Catalog, team: &TeamId) -> OwedToSinks {
-    let backlogs = catalog.sinks.followed().filter_map(|(_, followed)| followed.forks.get(team));
-    let owed = backlogs.map(|it| if it.is_stopped { OwedToSinks::SavedEpochs } else { OwedToSinks::AllEpochs });
+    let owed = catalog.sinks.by_name.values().filter(|sink| sink.run.is_ok()).flat_map(|sink| {
+        let backlogs = sink.views.iter().filter_map(|followed| followed.forks.get(team));
+        backlogs.map(|backlog| match backlog.is_stopped || sink.settings.merges_epochs() {
+            true => OwedToSinks::SavedEpochs,
+            false => OwedToSinks::AllEpochs,
+        })
+    });
     owed.chain(catalog.sinks.are_kept_by_first_team(team).then_some(OwedToSinks::SavedEpochs)).max().unwrap_or_default()
 }
 

@@ -259,11 +259,17 @@ impl Staged<'_> {
     }
 
     /// A view that can have only one row goes by its table's key, if a row has that already. The first condition says that
-    /// `stored` is that row, and the second that there is one.
+    /// `stored` is that row, and the second that there is one. A row whose key changes takes no other's place.
     fn occupant(&self) -> Option<[String; 2]> {
         let same_value = |(name, constant): &(String, Option<String>)| {
-            let staged = self.columns.iter().position(|column| column == name).map(|at| format!("staged.c{at}"));
-            Some(format!(" AND stored.{name} OPERATOR(pg_catalog.=) {}", staged.or(constant.clone())?))
+            let Some(at) = self.columns.iter().position(|column| column == name) else {
+                return Some(format!(" AND stored.{name} OPERATOR(pg_catalog.=) {}", constant.as_ref()?));
+            };
+            let (is_new, former) = (
+                format!("OPERATOR(pg_catalog.=) staged.c{at}"),
+                format!("staged.former[{}]::{}", at + 1, self.types[at]),
+            );
+            Some(format!(" AND stored.{name} {is_new} AND (staged.former IS NULL OR {former} {is_new})"))
         };
         let table_key = Some(&self.description.key).filter(|key| !key.is_empty() && self.key.is_empty())?;
         let is_occupant =
@@ -320,12 +326,7 @@ impl Staged<'_> {
             let compared = if is_unindexed(nulls) && self.found_by == FoundBy::Values { self.columns.len() } else { 0 };
             format!("staged.is_deleted AND {}{}", self.has_values(0..compared), self.same_key(nulls))
         };
-        let vacated = self.predecessors().filter_map(|is_former| {
-            let [is_occupant, is_taken] = self.occupant()?;
-            Some(format!("{is_former} AND {is_taken} AND ({is_occupant}) IS NOT TRUE"))
-        });
-        let replaced = self.replacements().filter(|_| self.description.has_rules);
-        self.null_patterns.iter().map(of).chain(vacated).chain(replaced)
+        self.null_patterns.iter().map(of).chain(self.replacements().filter(|_| self.description.has_rules))
     }
 
     fn is_staged(&self, condition: &str) -> String {
@@ -393,6 +394,15 @@ impl<'a> Part<'a> {
             updated.add(&hasher.checksum(client, &rows(format!("{staging} AS staged WHERE {updates}"))).await?, 1);
         }
         let long_keys = staged.description.long_keys.clone();
+        if let Some(long_keys) = long_keys.as_ref().filter(|_| !staged.description.is_plain) {
+            for updates in Vec::from_iter(staged.updates()) {
+                let any = format!("SELECT FROM {long_keys} AS stored, {staging} AS staged WHERE {updates} LIMIT 1");
+                ensure!(
+                    client.execute(&any, &[]).await? == 0,
+                    "a key is too long for {table}, so its update would escape your triggers or constraints. {MEND_ROW}"
+                );
+            }
+        }
         Ok(Part { staged, deleted, updated, colliding: BTreeSet::new(), long_keys })
     }
 

@@ -115,7 +115,8 @@ impl Description {
                 EXISTS (SELECT FROM keys JOIN pg_class AS class ON oid = indrelid WHERE key_count = 1 AND NOT indisprimary \
                     AND relkind = 'r' AND NOT (relispartition OR relrowsecurity) \
                     AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = indrelid) \
-                    AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = indrelid)), \
+                    AND NOT EXISTS (SELECT FROM pg_publication_tables \
+                        WHERE tablename = relname AND to_regnamespace(quote_ident(schemaname)) = relnamespace)), \
                 EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($1[1]) AND relkind = 'v')";
         client.batch_execute(&format!("SELECT FROM {table} LIMIT 0")).await?;
         let row = client.query_one(&format!("{TREE} {DESCRIBE}"), &[&vec![table], &receipts]).await?;

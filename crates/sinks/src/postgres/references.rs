@@ -10,7 +10,7 @@ use tokio_postgres::Client;
 
 use super::apply::Staged;
 
-/// The foreign keys among some tables, which are known by their positions.
+/// The foreign keys among some tables, which are known by their positions. Those that do nothing before the commit are left out.
 pub struct References(Vec<Reference>);
 
 struct Reference {
@@ -32,7 +32,7 @@ impl References {
                     JOIN pg_attribute AS there ON (there.attrelid, there.attnum) = (confrelid, theirs))) \
             FROM pg_constraint JOIN own AS referring ON referring.oid IN (conrelid, pg_partition_root(conrelid)) \
                 JOIN own AS referenced ON referenced.oid IN (confrelid, pg_partition_root(confrelid)) \
-            WHERE contype = 'f' AND conparentid = 0";
+            WHERE contype = 'f' AND conparentid = 0 AND NOT (condeferred AND confdeltype = 'a')";
         let mut references = Vec::new();
         for row in client.query(KEYS, &[&tables]).await? {
             let (from, to) = (row.try_get::<_, i32>(0)? as usize, row.try_get::<_, i32>(1)? as usize);

@@ -116,6 +116,11 @@ impl<'a> Table<'a> {
                  SELECT {columns}, true AS is_deleted, NULL::text[] AS former FROM {name} WITH NO DATA"
         );
         client.batch_execute(&create).await?;
+        if !is_keyed {
+            client
+                .batch_execute(&format!("ALTER TABLE {staging} ADD place bigint GENERATED ALWAYS AS IDENTITY"))
+                .await?;
+        }
         Ok(table)
     }
 
@@ -382,7 +387,9 @@ impl<'a> Table<'a> {
         if self.end_staging(client).await? {
             let (Table { name, staging, .. }, all) = (&*self, 0..self.columns.len());
             let (names, values) = (list(all.clone(), |at| self.column(at)), list(all, |at| format!("c{at}")));
-            let insert = format!("INSERT INTO {name} ({names}) OVERRIDING SYSTEM VALUE SELECT {values} FROM {staging}");
+            let insert = format!(
+                "INSERT INTO {name} ({names}) OVERRIDING SYSTEM VALUE SELECT {values} FROM {staging} ORDER BY place"
+            );
             client.batch_execute(&as_any_writer(&insert)).await?;
         }
         Ok(())

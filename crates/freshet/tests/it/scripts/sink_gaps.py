@@ -304,6 +304,17 @@ def keyed_sink_of_fork_sends_nothing():
             equal(server.sql("TABLE costly"), "1|4")
 
 
+def keyed_sink_waits_for_replaced_spinner():
+    """The old view must be stopped because it is dropped, and not once its fork is given up."""
+    with Postgres() as server, cluster_with(workers=1) as cluster:
+        send(cluster, f"CREATE MATERIALIZED VIEW costly AS {COSTLY}; CREATE SINK s FROM costly WITH ({postgres_options(server)})")
+        cluster.run(SPIN)
+        assert until(cluster.forked, 90)
+        send(cluster, "CREATE OR REPLACE MATERIALIZED VIEW costly AS SELECT id, n FROM t")
+        equal(server.sql("SELECT count(*) FROM costly"), "301")
+        assert "too far behind" not in cluster.log("c1")
+
+
 def sink_without_snapshot_skips_its_request():
     with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
         cluster.run("INSERT INTO t VALUES (1, 1), (2, 2)")
