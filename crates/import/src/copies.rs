@@ -4,25 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_plan::Catalog;
-use freshet_protocol::{CatalogVersion, Epoch, TableId};
+use freshet_protocol::{CatalogVersion, Epoch};
 
 /// The low bits of a table's mark count the columns that it was copied with, unless a new copy is due.
 const COLUMNS_MASK: u64 = 0xffff;
-/// The mark of a table that has rows, and is due a new copy.
-pub const MUST_BE_COPIED: u64 = COLUMNS_MASK + 1;
 
 /// A ledger's producers.
 pub type Marks = BTreeMap<Arc<str>, (u64, Epoch)>;
-
-pub fn copy_mark(slot: u32, table: TableId) -> String {
-    format!("source:postgres:{slot}:{}", table.0)
-}
 
 /// Fills in [`Catalog::copies`].
 pub fn note_copies(mut catalog: Catalog, marks: &Marks) -> Catalog {
     for (&id, table) in &catalog.tables {
         let Some(source) = catalog.followed(id) else { continue };
-        let mark = marks.get(&*copy_mark(source.database.slot, id)).map_or(0, |it| it.0);
+        let mark = marks.get(&*format!("source:postgres:{}:{}", source.database.slot, id.0)).map_or(0, |it| it.0);
         let last_counted = table.live_columns().take((mark & COLUMNS_MASK) as usize).last().map(|(at, _)| at);
         let first_width = table.columns.len().saturating_sub(table.alterations.added.len());
         let since = |at| (mark != 0 && (at < first_width || Some(at) <= last_counted)).then_some(CatalogVersion(0));

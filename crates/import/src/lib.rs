@@ -20,7 +20,6 @@ mod repeats;
 mod rewrite;
 #[cfg(test)]
 mod samples;
-mod slots;
 mod topics;
 mod tree;
 mod upgrade;

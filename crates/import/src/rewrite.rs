@@ -14,7 +14,6 @@ use crate::copies::note_copies;
 use crate::earlier::{OldBlock, OldLedger};
 use crate::read::READS_MAX;
 use crate::repeats::Repeats;
-use crate::slots::merge_slots;
 use crate::topics::note_topics;
 use crate::tree::Tree;
 use crate::{ImportError, convert};
@@ -46,8 +45,6 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> R
         ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
     }
     note_topics(&mut ledger.producers);
-    let mut newest = on_deep_stack(|| note_copies(newest, &ledger.producers));
-    merge_slots(&mut newest, &mut ledger.producers);
     let (mut ledger, marks) = (Tree::of(&ledger), ledger.producers);
     let mut extents = BTreeSet::<Extent>::new();
     ledger.replace("Extent", |extent| {
@@ -62,8 +59,11 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> R
     let (mut censuses, mut repeats) = (BTreeMap::new(), Repeats::default());
     let mut convert_block = |old: &OldBlock| {
         Ok::<_, ImportError>(match old.extent.object.kind {
-            Kind::Catalog if Some(old.extent) == end.catalog => Block::pack(&newest.encode()),
-            Kind::Catalog => Block::pack(&note_copies(old.earlier_catalog(&newest, &mut repeats)?, &marks).encode()),
+            Kind::Catalog => {
+                let is_newest = Some(old.extent) == end.catalog;
+                let catalog = if is_newest { newest.clone() } else { old.earlier_catalog(&newest, &mut repeats)? };
+                Block::pack(&note_copies(catalog, &marks).encode())
+            }
             Kind::History => Block::of(&old.page()?),
             // A ledger refers to state only through indexes.
             Kind::State => Block::of(&old.index()?),

@@ -91,25 +91,6 @@ async fn lacking_right(
     Ok(is_hidden.then(|| Refusal::new(NO_RIGHT, given::ROW_SECURITY)))
 }
 
-async fn lacking_publication(
-    connection: &mut Connection,
-    database: &Database,
-    may_publish: bool,
-) -> Result<Option<Refusal>, String> {
-    for publication in database.publications() {
-        match publication {
-            Some(name) if !given::exists(connection, &name).await? => return Ok(Some(given::missing(&name))),
-            None if !may_publish => {
-                let why =
-                    "the user needs CREATE on the database, to make a publication; or else name a postgres_publication";
-                return Ok(Some(Refusal::new("42501", why)));
-            }
-            _ => {}
-        }
-    }
-    Ok(None)
-}
-
 /// The outer error is the connection's.
 async fn ask(
     context: &Context,
@@ -134,8 +115,15 @@ async fn ask(
         Some(why.into())
     } else if has_slots != "t" && moved_from.is_none() {
         Some(Refusal::new("53400", "Freshet needs two replication slots there; raise max_replication_slots"))
+    } else if let Some(name) = &database.publication {
+        (!given::exists(&mut connection, name).await?).then(|| given::missing(name))
     } else {
-        lacking_publication(&mut connection, database, may_publish == "t").await?
+        (may_publish != "t").then(|| {
+            Refusal::new(
+                "42501",
+                "the user needs CREATE on the database, to make a publication; or else name a postgres_publication",
+            )
+        })
     };
     let mut notices = Vec::new();
     if moved_from.is_some() && slot.state(&mut connection).await.is_ok_and(|state| state.is_none()) {

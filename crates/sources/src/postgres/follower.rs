@@ -306,7 +306,7 @@ impl Follower {
     async fn acquire(&mut self, control: &mut Connection) -> Result<Stream, Stop> {
         let (Self { context, slot, .. }, address) = (&*self, &self.database.address);
         let (context, slot, address) = (context.clone(), slot.clone(), address.clone());
-        let publications = self.database.publications();
+        let given = self.database.publication.clone();
         loop {
             let inspection = inspect(control, &self.database, &slot).await?;
             match slot.state(control).await? {
@@ -315,7 +315,7 @@ impl Follower {
                     self.report(&inspection, None);
                     if !state.is_active
                         && let Some(stream) =
-                            Stream::start(Connection::open(&context, &address).await?, &slot, &publications).await?
+                            Stream::start(Connection::open(&context, &address).await?, &slot, given.as_deref()).await?
                     {
                         return Ok(stream);
                     }
@@ -346,7 +346,7 @@ impl Follower {
             sealed.forget(context, slot, "the slot is gone").await?;
         }
         let outcome = match sealed.sequence {
-            0 => slot.create(control, &self.database.publications()).await,
+            0 => slot.create(control, self.database.publication.as_deref()).await,
             _ => Err(slot.lost("it does not exist any more")),
         };
         // The last table may have been dropped meanwhile, and then nobody else would drop the slot.
@@ -395,10 +395,8 @@ impl Follower {
         let inspection = inspect(control, &self.database, &slot).await?;
         self.hold(&inspection, &mut sealed).await?;
         self.refuse_to_leave_behind(&inspection, &sealed)?;
-        if self.database.publications().contains(&None) {
-            let own = self.followable(&inspection).into_iter().filter(|(table, _)| table.publication.is_none());
-            let oids = own.map(|(_, upstream)| upstream.oid).collect();
-            publish(control, &slot.name, &oids).await?;
+        if self.database.publication.is_none() {
+            publish(control, &slot.name, &inspection.values().flatten().map(|upstream| upstream.oid).collect()).await?;
         }
         let mut inspection = inspect(control, &self.database, &slot).await?;
         self.failures.retain(|id, _| inspection[id].is_ok());

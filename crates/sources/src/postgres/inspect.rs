@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use freshet_plan::Column;
 use freshet_protocol::TableId;
@@ -167,16 +168,12 @@ pub(super) async fn inspect(
     database: &Database,
     slot: &Slot,
 ) -> Result<Inspection, String> {
-    let mut inspection = Inspection::new();
-    for given in database.publications() {
-        let tables = Vec::from_iter(database.tables.values().filter(|followed| followed.publication == given));
-        let names = Vec::from_iter(tables.iter().map(|followed| followed.name_there.clone()));
-        let trees = trees(connection, &names, given.as_deref(), slot).await?;
-        for (followed, tree) in tables.into_iter().zip(trees) {
-            inspection.insert(followed.id, judge(followed, &tree, connection.sends_generated_columns()));
-        }
-    }
-    Ok(inspection)
+    let names = Vec::from_iter(database.tables.values().map(|followed| followed.name_there.clone()));
+    let trees = trees(connection, &names, database.publication.as_deref(), slot).await?;
+    let judged = |((id, followed), tree): ((&TableId, &Arc<Followed>), Vec<Relation>)| {
+        (*id, judge(followed, &tree, connection.sends_generated_columns()))
+    };
+    Ok(database.tables.iter().zip(trees).map(judged).collect())
 }
 
 /// For each quoted name, the table and then all of its partitions, or nothing if there is no such table. The publication is

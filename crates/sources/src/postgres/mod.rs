@@ -32,7 +32,7 @@ mod stream;
 mod tls;
 pub(super) mod values;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,14 +59,9 @@ const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct Database {
     /// How to connect, as the oldest of the tables specifies it.
     address: PostgresDatabase,
+    /// As in [`freshet_plan::PostgresSource`].
+    publication: Option<String>,
     tables: BTreeMap<TableId, Arc<Followed>>,
-}
-
-impl Database {
-    /// `None` is Freshet's own. Only an import leaves the tables with several.
-    fn publications(&self) -> BTreeSet<Option<String>> {
-        self.tables.values().map(|followed| followed.publication.clone()).collect()
-    }
 }
 
 /// A Freshet table, and the PostgreSQL table that it follows.
@@ -76,8 +71,6 @@ struct Followed {
     table: Table,
     /// The table's name in PostgreSQL, quoted and with its schema.
     name_there: String,
-    /// As in [`freshet_plan::PostgresSource`].
-    publication: Option<String>,
     /// The labels by which each of its enums is ordered here, by the column's position.
     labels: BTreeMap<usize, Vec<String>>,
 }
@@ -148,12 +141,13 @@ impl Source for Database {
         for &id in catalog.sources.keys() {
             let Some(source) = catalog.followed(id) else { continue };
             let name_there = format!("{}.{}", connection::name(&source.schema), connection::name(&source.table));
-            let database = databases
-                .entry(source.database.slot)
-                .or_insert_with(|| Database { address: source.database.clone(), tables: BTreeMap::new() });
+            let database = databases.entry(source.database.slot).or_insert_with(|| Database {
+                address: source.database.clone(),
+                publication: source.publication.clone(),
+                tables: BTreeMap::new(),
+            });
             let (table, labels) = (catalog.tables[&id].clone(), labels_of(catalog, id));
-            let publication = source.publication.clone();
-            database.tables.insert(id, Followed { id, table, name_there, publication, labels }.into());
+            database.tables.insert(id, Followed { id, table, name_there, labels }.into());
         }
         databases
     }

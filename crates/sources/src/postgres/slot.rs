@@ -133,21 +133,13 @@ impl Slot {
         self.lost(&format!("{why}. Run SELECT pg_drop_replication_slot('{}')", self.name))
     }
 
-    /// Creates the slot, and its own publication for `None`. The publications come first, since the stream fails at any change
-    /// that was made while one did not exist.
-    pub async fn create(
-        &self,
-        connection: &mut Connection,
-        publications: &BTreeSet<Option<String>>,
-    ) -> Result<(), String> {
-        for given in publications {
-            match given {
-                Some(name) if !super::given::exists(connection, name).await? => {
-                    return Err(super::given::missing(name).why);
-                }
-                Some(_) => {}
-                None => publish(connection, &self.name, &BTreeSet::new()).await?,
-            }
+    /// Creates the slot, and its publication unless one is `given`. The publication comes first, since the stream fails at any change that was
+    /// made while it did not exist.
+    pub async fn create(&self, connection: &mut Connection, given: Option<&str>) -> Result<(), String> {
+        match given {
+            Some(name) if !super::given::exists(connection, name).await? => return Err(super::given::missing(name).why),
+            Some(_) => {}
+            None => publish(connection, &self.name, &BTreeSet::new()).await?,
         }
         let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT", self.name);
         connection.run(&create).await

@@ -1,6 +1,5 @@
 //! The messages that a replication slot sends, and the heartbeats that keep PostgreSQL from closing the stream.
 
-use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::time::Duration;
@@ -46,19 +45,14 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// Starts where the slot was last confirmed, with these publications. One without a name is its own.
+    /// Starts where the slot was last confirmed, with its own publication unless one is `given`.
     /// `None` if another connection has the slot.
-    pub async fn start(
-        mut connection: Connection,
-        slot: &Slot,
-        publications: &BTreeSet<Option<String>>,
-    ) -> Result<Option<Stream>, String> {
+    pub async fn start(mut connection: Connection, slot: &Slot, given: Option<&str>) -> Result<Option<Stream>, String> {
         const OBJECT_IN_USE: &str = "[55006]";
         let name = &slot.name;
-        let quoted = publications.iter().map(|given| super::connection::name(given.as_ref().unwrap_or(name)));
-        let names = Vec::from_iter(quoted).join(",").replace('\'', "''");
+        let publication = super::connection::name(given.unwrap_or(name)).replace('\'', "''");
         let start =
-            format!("START_REPLICATION SLOT {name} LOGICAL 0/0 (proto_version '1', publication_names '{names}')");
+            format!("START_REPLICATION SLOT {name} LOGICAL 0/0 (proto_version '1', publication_names '{publication}')");
         match connection.run(&start).await {
             Err(error) if error.contains(OBJECT_IN_USE) => return Ok(None),
             started => started?,
