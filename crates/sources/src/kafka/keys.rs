@@ -188,17 +188,7 @@ impl<'a> Translator<'a> {
         let (table, source) = (self.table, self.source);
         let Some(wanted) = &table.key else { return Ok(()) };
         let Some(mut fields) = object(&line.json) else { return Ok(()) };
-        let mut given = self.rows.by_column(&fields).unwrap_or_default();
-        // In Protobuf, that is a key which the value leaves out.
-        let is_absent = |at: &usize, (_, json): &mut (&str, &str)| {
-            source.protobuf.is_some() && *json == "null" && wanted.contains(at)
-        };
-        let absent = Vec::from_iter(given.extract_if(.., is_absent).map(|(_, (name, _))| name.to_owned()));
-        if !absent.is_empty() {
-            fields.retain(|name, _| !absent.contains(name));
-            line.json = one_line(&serde_json::to_vec(&fields).map_err(|why| why.to_string())?)?;
-            return self.match_keys(line, operation);
-        }
+        let given = self.rows.by_column(&fields).unwrap_or_default();
         let is_missing = |at: &&usize| {
             let is_computed = table.is_generated(**at) || table.constraints.defaults.contains_key(at);
             !given.contains_key(at) && !source.included.contains_key(at) && !is_computed

@@ -101,6 +101,7 @@ impl<'a> Translator<'a> {
         let mut line = Line::new(record, json);
         line.null_documents.extend(change.iter().flat_map(|change| change.null_documents.clone()));
         if record.value.is_some() {
+            self.omit_absent_required_fields(&mut line)?;
             self.match_keys(&mut line, operation)?;
         }
         if let Some(change) = change.filter(|_| self.source.spelling.is_some()) {
@@ -108,6 +109,21 @@ impl<'a> Translator<'a> {
             line.spelling = self.debezium.spelling(&change, &key.unwrap_or_default())?;
         }
         Ok((operation, line))
+    }
+
+    /// An absent field of Protobuf is `null`. A column that can't have that takes its default, or the record's key.
+    fn omit_absent_required_fields(&mut self, line: &mut Line) -> Result<(), String> {
+        let required = &self.table.required;
+        let may_have_any = self.source.protobuf.is_some() && !required.is_empty();
+        let Some(mut fields) = may_have_any.then(|| object(&line.json)).flatten() else { return Ok(()) };
+        let (count, mut columns) = (fields.len(), self.rows.columns(&fields)?.iter());
+        fields.retain(|_, value| {
+            !(columns.next().copied().flatten().is_some_and(|at| required.contains(&at)) && value.get() == "null")
+        });
+        if fields.len() < count {
+            line.json = one_line(&serde_json::to_vec(&fields).map_err(|why| why.to_string())?)?;
+        }
+        Ok(())
     }
 
     /// What a record that can't be applied would have written, if its value or its key still tells the row.
