@@ -75,6 +75,47 @@ def replay_of_once_refused_batch_doubles_rows():
 
 
 @bug
+def note_of_refusal_loses_new_batch():
+    """A program resumes just after a refused batch, and the stored one that has its number no longer passes a check. That is
+    taken for the refused one, so all later numbers are one too low, and the first new batch passes for a duplicate."""
+    with Cluster(workers=1) as c:
+        c.run("CREATE TABLE t (n INT)")
+        for seq, batches in (1, [1, *([] if CONTROL else ["bad"]), 2, 3]), (2, [2, 3, 4]):
+            producer = freshet.Client([f"{c.host}:{c.ports['g1']}"]).producer("job", seq)
+            for n in batches:
+                with suppress(freshet.Error):
+                    ack = producer.send("t", [{"n": n}])
+            c.run(f"ALTER TABLE t ADD CONSTRAINT c{seq} CHECK (n <> 2) NOT VALID")
+        return numbers(c) != [1, 2, 3, 4], f"4 got {ack}, and the table has {numbers(c)}"
+
+
+@bug
+def long_name_doubles_rows_after_refusal():
+    """A name within the limit of 256 bytes leaves no room for its note. The client goes on in silence, and a replay doubles rows."""
+    with Cluster(workers=1) as c:
+        c.run("CREATE TABLE t (n INT)")
+        for _ in range(2):
+            producer = freshet.Client([f"{c.host}:{c.ports['g1']}"]).producer("j" * (200 if CONTROL else 250))
+            for n in 1, "bad", 3:
+                with suppress(freshet.Error):
+                    producer.send("t", [{"n": n}])
+        return numbers(c).count(3) > 1, f"the table has {numbers(c)}"
+
+
+@bug
+def restart_after_refusal_leaves_no_note():
+    """A program ends at a refusal, and is resumed after the bad batch. No note is made, so a later whole replay doubles rows."""
+    with Cluster(workers=1) as c:
+        c.run("CREATE TABLE t (n INT)")
+        for seq, batches in (1, [1, "bad", *[3] * CONTROL]), (2, [3]), (1, [1, "bad", 3]):
+            producer = freshet.Client([f"{c.host}:{c.ports['g1']}"]).producer("job", seq)
+            for n in batches:
+                with suppress(freshet.Error):
+                    producer.send("t", [{"n": n}])
+        return numbers(c) != [1, 3], f"the table has {numbers(c)}"
+
+
+@bug
 def late_attempt_of_refused_batch_loses_next():
     """A proxy gives up on an attempt that is still on its way, and the next attempt is refused during a migration. The first then
     takes the number, and a named producer's next batch is acknowledged as its duplicate."""
@@ -130,8 +171,9 @@ def absent_protobuf_field_refuses_record():
 @bug
 def absent_protobuf_field_gets_default():
     """For the same reason it gets its column's default, where the manual says that it is NULL."""
-    rows, _ = feed(f"id BIGINT, note TEXT {'' if CONTROL else 'DEFAULT $$x$$'}", ORDER, [b"\x08\x01"], "SELECT note FROM t")
-    return rows != [[None]], f"the table has {rows}"
+    columns = f"id BIGINT, note TEXT {'' if CONTROL else 'DEFAULT $$x$$'}, customer TEXT NOT NULL DEFAULT 'nobody'"
+    rows, _ = feed(columns, ORDER, [b"\x08\x01"], "SELECT note, customer FROM t")
+    return rows != [[None, "nobody"]], f"the table has {rows}"
 
 
 def snapshot_event(**row):

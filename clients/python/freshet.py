@@ -17,6 +17,7 @@ import threading
 import time
 import uuid
 import weakref
+import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal, InvalidOperation
@@ -43,6 +44,8 @@ RECONNECT_SPREAD_SECONDS = 0.8
 _LOG = logging.getLogger("freshet")
 _LATE = "behind the watermark, and are only in the table of late rows"
 # A gateway gives the first only once it knows that a batch's `seq` is unused, and the second before it reads the batch.
+# The most refused batches in a row that a producer notes. The cluster remembers each for ever.
+_NOTES_MAX = 64
 _NDJSON = "application/x-ndjson"
 _UNUSED_SEQ_STATUSES, _UNREAD_BATCH_STATUSES = (400, 404, 409, 413, 415), (401, 403)
 
@@ -262,7 +265,7 @@ class Producer:
         # A program that names its producer may send an earlier run's batches, which are known only by their numbers.
         self._may_replay = self._is_named
         # A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it.
-        self._unused_seq, self._has_unnoted_refusal = 0, False
+        self._unused_seq, self._unsent_notes = 0, set()
         # After a fork, only the process that takes this lock first may replay.
         self._replay_claim = None
         self._client, self._turn = client, threading.Lock()
@@ -280,19 +283,23 @@ class Producer:
                 self._batch_id = random.SystemRandom().randrange(1, 2**63)
             elif self._in_doubt != batch:
                 raise Error("in_doubt", "The last batch may or may not have arrived.", "Send it again first.")
-            if self._has_unnoted_refusal and self.seq == self._unused_seq:
-                self._has_unnoted_refusal = isinstance(self._send_aside(batch, 1, b"", _NDJSON), Error)
             try:
                 ack = self._persist(batch, batch[2], _NDJSON)
-            except Error:
-                if not (ack := self._in_doubt and self._ask_if_stored(batch)) or self._was_refused_before(batch):
+            except Error as refusal:
+                ack = self._in_doubt and self._ask_if_stored(batch)
+                if self._is_named and not self._in_doubt and refusal.status != 409 and len(self._unsent_notes) < _NOTES_MAX:
+                    self._unsent_notes.add(self._note_of(batch))
+                if not ack or self._was_refused_before(batch):
                     raise
             if ack["duplicate"] and batch[2] and not ack["rows"] and self._was_refused_before(batch):
-                # Under a number that skips one, the gateway says why, and stores nothing.
-                raise self._send_aside(batch, 3, batch[2], _NDJSON)
+                # Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
+                raise self._send_aside(batch, (self.name, 2**53), batch[2], _NDJSON)
             if not ack["duplicate"] or self.seq == self._unused_seq:
+                if self._unsent_notes and self.seq == self._unused_seq:
+                    for note in self._unsent_notes - {self._note_of(batch)}:
+                        self._send_aside(batch, (note, 1), b"", _NDJSON)
                 self._unused_seq = self.seq + 1
-            self.seq, self._in_doubt, self._has_unnoted_refusal = self.seq + 1, None, False
+            self.seq, self._in_doubt, self._unsent_notes = self.seq + 1, None, set()
         if "warning" in ack:
             _warn_once(table, ack["warning"])
         if "late_rows" in ack:
@@ -309,23 +316,28 @@ class Producer:
     def _replays(self) -> bool:
         return self._may_replay and self.seq != self._unused_seq
 
+    def _note_of(self, batch: tuple[str, bool, bytes]) -> str:
+        """The name whose one empty batch notes that this batch was refused, and another stored under the present number."""
+        return f"{self.name[:50]}:refused:{self.seq}:{zlib.crc32(repr((self.name, batch)).encode())}"
+
     def _was_refused_before(self, batch: tuple[str, bool, bytes]) -> bool:
         """Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next."""
         if not self._replays():
             return False
-        if not isinstance(answer := self._send_aside(batch, 1, b"", "application/octet-stream"), Error):
+        if not (answer := self._send_aside(batch, (self._note_of(batch), 1), b"", "application/octet-stream")):
             self._in_doubt = None
         elif answer.code == "http_error" or answer.status not in _UNUSED_SEQ_STATUSES:
             raise answer
         return self._in_doubt is None
 
-    def _send_aside(self, batch: tuple[str, bool, bytes], seq: int, body: bytes, content_type: str) -> dict | Error:
-        """Sends under a name whose one empty batch notes that this producer went on after a refusal at its present number."""
-        query = {"producer": f"{self.name}:refused:{self.seq}", "seq": seq} | ({"op": "delete"} if batch[1] else {})
+    def _send_aside(self, batch: tuple[str, bool, bytes], sender: tuple[str, int], body: bytes, content_type: str) -> Error | None:
+        """Sends the body under another name and number, and gives the refusal if there is one."""
+        query = {"producer": sender[0], "seq": sender[1]} | ({"op": "delete"} if batch[1] else {})
         path, timeout = f"tables/{quote(batch[0], safe='')}/rows", ACK_WAIT_SECONDS + len(body) / UPLOAD_BYTES_PER_SECOND_MIN
         while True:
             try:
-                return self._client._post(path, query, body, content_type, timeout)
+                self._client._post(path, query, body, content_type, timeout)
+                return None
             except Unavailable as error:
                 time.sleep(error.pause_seconds)
             except Error as error:
@@ -354,7 +366,7 @@ class Producer:
                     self._in_doubt = None if status in _UNUSED_SEQ_STATUSES else doubt_before
                 if status in _UNUSED_SEQ_STATUSES:
                     # An earlier attempt may yet arrive, and the next batch must not pass for it.
-                    self._unused_seq, self._has_unnoted_refusal = self.seq, self._is_named and status != 409
+                    self._unused_seq = self.seq
                 if error.code != "seq_taken" or self._is_named:
                     raise
                 self._rename()

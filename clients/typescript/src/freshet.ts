@@ -5,6 +5,8 @@ const RETRY_PAUSE_MS = 200;
 const ACK_WAIT_MS = 15_000;
 /** A gateway refuses a batch that comes more slowly than this. */
 const UPLOAD_BYTES_PER_MS_MIN = 64;
+/** The most refused batches in a row that a producer notes. The cluster remembers each for ever. */
+const NOTES_MAX = 64;
 const NDJSON = "application/x-ndjson";
 /** A gateway gives these only once it knows that a batch's `seq` is unused. */
 const UNUSED_SEQ_STATUSES = [400, 404, 409, 413, 415];
@@ -274,7 +276,7 @@ export class Producer {
   readonly #isNamed: boolean;
   /** A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it. */
   #unusedSeq = 0;
-  #hasUnnotedRefusal = false;
+  readonly #unsentNotes = new Set<string>();
   readonly #warnings = new Set<string>();
 
   constructor(
@@ -340,21 +342,26 @@ export class Producer {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
     if (this.#inDoubt === null) this.#batchId = randomId();
-    if (this.#hasUnnotedRefusal && this.seq === this.#unusedSeq) {
-      this.#hasUnnotedRefusal = (await this.#sendAside(path, 1, "", NDJSON)) instanceof FreshetError;
-    }
     const ack = await this.#persist(path, path + body, body, NDJSON).catch(async (refused) => {
       // A batch without a format is a duplicate if its `seq` is used, and is otherwise refused.
       const stored = this.#inDoubt && (await this.#persist(path, path + body, "", "application/octet-stream").catch(() => null));
-      if (stored && !(await this.#wasRefusedBefore(path))) return { ...stored, rows: body.split("\n").length - 1 };
-      throw refused;
+      if (this.#isNamed && !this.#inDoubt && refused.status !== 409 && this.#unsentNotes.size < NOTES_MAX) {
+        this.#unsentNotes.add(this.#noteOf(path + body));
+      }
+      if (!stored || (await this.#wasRefusedBefore(path, body))) throw refused;
+      return { ...stored, rows: body.split("\n").length - 1 };
     });
-    if (ack.duplicate && body && !ack.rows && (await this.#wasRefusedBefore(path))) {
-      // Under a number that skips one, the gateway says why, and stores nothing.
-      throw await this.#sendAside(path, 3, body, NDJSON);
+    if (ack.duplicate && body && !ack.rows && (await this.#wasRefusedBefore(path, body))) {
+      // Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
+      throw await this.#sendAside(path, this.name, Number.MAX_SAFE_INTEGER, body, NDJSON);
+    }
+    if (this.#unsentNotes.size && this.seq === this.#unusedSeq) {
+      this.#unsentNotes.delete(this.#noteOf(path + body));
+      for (const note of this.#unsentNotes) await this.#sendAside(path, note, 1, "", NDJSON);
     }
     if (!ack.duplicate || this.seq === this.#unusedSeq) this.#unusedSeq = this.seq + 1;
-    [this.seq, this.#inDoubt, this.#hasUnnotedRefusal] = [this.seq + 1, null, false];
+    [this.seq, this.#inDoubt] = [this.seq + 1, null];
+    this.#unsentNotes.clear();
     return ack;
   }
 
@@ -362,22 +369,30 @@ export class Producer {
     return this.#isNamed && this.seq !== this.#unusedSeq;
   }
 
+  /** The name whose one empty batch notes that this batch was refused, and another stored under the present number. */
+  #noteOf(batch: string): string {
+    let hash = 0x811c9dc5;
+    for (const letter of this.name + batch) hash = Math.imul(hash ^ letter.codePointAt(0)!, 0x01000193) >>> 0;
+    return `${this.name.slice(0, 50)}:refused:${this.seq}:${hash}`;
+  }
+
   /** Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next. */
-  async #wasRefusedBefore(path: string): Promise<boolean> {
+  async #wasRefusedBefore(path: string, body: string): Promise<boolean> {
     if (!this.#replays) return false;
-    const answer = await this.#sendAside(path, 1, "", "application/octet-stream");
-    if (!(answer instanceof FreshetError)) this.#inDoubt = null;
+    const answer = await this.#sendAside(path, this.#noteOf(path + body), 1, "", "application/octet-stream");
+    if (!answer) this.#inDoubt = null;
     else if (answer.code === "http_error" || !UNUSED_SEQ_STATUSES.includes(answer.status ?? 0)) throw answer;
     return this.#inDoubt === null;
   }
 
-  /** Sends under a name whose one empty batch notes that this producer went on after a refusal at its present number. */
-  async #sendAside(path: string, seq: number, body: string, type: string): Promise<Ack | FreshetError> {
-    const query = new URLSearchParams({ producer: `${this.name}:refused:${this.seq}`, seq: `${seq}` });
+  /** Sends the body under another name and number, and gives the refusal if there is one. */
+  async #sendAside(path: string, producer: string, seq: number, body: string, type: string): Promise<FreshetError | null> {
+    const query = new URLSearchParams({ producer, seq: `${seq}` });
     const silenceMs = ACK_WAIT_MS + new Blob([body]).size / UPLOAD_BYTES_PER_MS_MIN;
     for (;;) {
       try {
-        return await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
+        await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
+        return null;
       } catch (error) {
         if (error instanceof Unavailable) await sleep(error.pauseMs);
         else if (error instanceof FreshetError) return error;
@@ -399,7 +414,7 @@ export class Producer {
         this.#inDoubt = UNUSED_SEQ_STATUSES.includes(status) ? null : UNREAD_BATCH_STATUSES.includes(status) ? doubtBefore : batch;
         if (UNUSED_SEQ_STATUSES.includes(status)) {
           // An earlier attempt may yet arrive, and the next batch must not pass for it.
-          [this.#unusedSeq, this.#hasUnnotedRefusal] = [this.seq, this.#isNamed && status !== 409];
+          this.#unusedSeq = this.seq;
         }
         if (error.code === "seq_taken" && !this.#isNamed) {
           // A copy of this process has the same name.
