@@ -13,11 +13,6 @@ use tracing_subscriber::EnvFilter;
 
 use crate::log_writer::LogWriter;
 
-/// The most blocking threads of a single-threaded node, which needs them if its store is a directory. Further requests
-/// wait. Each thread keeps memory of its own, and without a limit one restore would start hundreds, which take turns
-/// and so are never idle for long enough to exit.
-const FILE_THREADS_MAX: usize = 32;
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logs")]
 pub struct LogFlags {
@@ -47,9 +42,6 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
     let mut runtime = if threads == Some(1) { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     if let Some(threads) = threads {
         runtime.worker_threads(threads);
-    }
-    if threads == Some(1) {
-        runtime.max_blocking_threads(FILE_THREADS_MAX);
     }
     let runtime = BackgroundRuntime::build(runtime.enable_all())?;
     let outcome = runtime.block_on(async {

@@ -22,12 +22,13 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use rustix::fs::{AtFlags, Mode, OFlags, fstatvfs, linkat, mkdirat, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 
+use crate::file_threads::{FileThreads, READERS, WRITERS};
 use crate::identity::IDENTITY;
 
 /// A file is written under its name, this character and a random number, and gets its name once it is whole.
@@ -127,10 +128,11 @@ impl Directory {
 
     async fn blocking<T: Send + 'static>(
         &self,
+        threads: &FileThreads,
         work: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = Arc::clone(&self.0);
-        let outcome = tokio::task::spawn_blocking(move || work(&shared)).await?;
+        let outcome = threads.serve(async { tokio::task::spawn_blocking(move || work(&shared)).await }).await?;
         outcome.map_err(|error| Error::Generic { store: "directory", source: error.into() })
     }
 }
@@ -358,7 +360,7 @@ impl ObjectStore for Directory {
             }
             shared.write(root, &name, &payload, demand, replaces).map(Ok)
         };
-        if self.blocking(write).await?? {
+        if self.blocking(&WRITERS, write).await?? {
             Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
         } else {
             Err(Error::AlreadyExists { path: path.to_string(), source: "the file exists".into() })
@@ -366,9 +368,17 @@ impl ObjectStore for Directory {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let found = self.0.files.get_opts(path, options).await;
+        let read = async {
+            let is_head = options.head;
+            let found = self.0.files.get_opts(path, options).await?;
+            let (meta, range) = (found.meta.clone(), found.range.clone());
+            let bytes = if is_head { None } else { Some(found.bytes().await?) };
+            let (payload, (attributes, extensions)) = (stream::iter(bytes.map(Ok)).boxed(), Default::default());
+            Ok(GetResult { payload: GetResultPayload::Stream(payload), meta, range, attributes, extensions })
+        };
+        let found = READERS.serve(read).await;
         if found.is_err() {
-            self.blocking(Shared::root).await?;
+            self.blocking(&READERS, Shared::root).await?;
         }
         found
     }
@@ -385,7 +395,7 @@ impl ObjectStore for Directory {
                 };
                 Ok(stream::iter(paths.into_iter().map(|path| path.and_then(unlink)).collect::<Vec<_>>()))
             };
-            async move { directory.blocking(unlink_all).await }
+            async move { directory.blocking(&WRITERS, unlink_all).await }
         };
         paths.chunks(LISTED_AT_ONCE).then(delete).try_flatten().boxed()
     }
@@ -401,7 +411,7 @@ impl ObjectStore for Directory {
                 let found = continue_listing(&folder, &mut entries)?;
                 Ok(found.map(|found| (stream::iter(found).map(Ok), Some(entries))))
             };
-            async move { directory.blocking(read).await }
+            async move { directory.blocking(&READERS, read).await }
         };
         stream::try_unfold(None, next).try_flatten().boxed()
     }

@@ -15,6 +15,7 @@ mod block;
 mod bookmark;
 mod bulk;
 mod directory;
+mod file_threads;
 mod identity;
 mod listing;
 pub mod lz4;
@@ -27,9 +28,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use freshet_protocol::Epoch;
 use freshet_protocol::status::Usage;
 use freshet_protocol::version::{Format, Unreadable};
+use freshet_protocol::{Epoch, Kind, ObjectKey};
 use object_store::ObjectStore;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -180,10 +181,17 @@ impl Store {
     /// has recovered. The garbage collector deletes it.
     pub async fn probe_writes(&self, born: Epoch) {
         if self.0.writes.has_given_up() {
-            let mut probe = self.object(freshet_protocol::Kind::Segment, born);
+            let mut probe = self.object(Kind::Segment, born);
             probe.push_plain(b"probe");
             self.put(probe).await;
         }
+    }
+
+    /// Whether the store takes a write within this time. It is always of the same segment, which nothing names.
+    pub async fn takes_write_within(&self, patience: Duration) -> bool {
+        let mut probe = Object::new(ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 });
+        probe.push_plain(b"probe");
+        tokio::time::timeout(patience, self.put(probe)).await.is_ok()
     }
 
     /// Waits until all writes, or all reads, have failed for this long, and gives the latest error.
