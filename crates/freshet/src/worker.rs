@@ -16,7 +16,7 @@ use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Name};
 use freshet_store::Store;
-use freshet_worker::{ComputeThread, Config, DiskCache, Exit, Process};
+use freshet_worker::{ClosedEngines, ComputeThread, Config, DiskCache, Exit, Process};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tracing::Instrument;
@@ -85,7 +85,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
     let lanes = lanes_within(memory, threads);
     let fuel = Fuel::of_thread(memory, lanes);
-    let process = Process::default();
+    let (process, closed) = (Process::default(), ClosedEngines::default());
     let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
         let mut engine = Dataflow::new(lanes.into(), memory)
             .in_team(replica.team.clone())
@@ -93,7 +93,7 @@ pub async fn run(flags: Flags) -> Result<()> {
             .swapping_if(freshet_allocator::Swap::is_in_use);
         engine.set_fuel(fuel);
         engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
-        let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
+        let compute = ComputeThread::spawn(engine, Some(cache.clone()), closed.clone())?;
         let config = Config {
             replica: replica.clone(),
             cache: Some(cache),
@@ -123,7 +123,11 @@ pub async fn run(flags: Flags) -> Result<()> {
         };
         run.instrument(tracing::info_span!("seat", team = %replica))
     };
-    match process.serve(first, open).await {
+    let exit = tokio::select! {
+        exit = process.serve(first, open) => exit,
+        () = closed.until_one_is_lost() => Exit::EngineLost,
+    };
+    match exit {
         Exit::Left => {
             tracing::info!("left the cluster");
             Ok(())

@@ -10,6 +10,7 @@
 mod barriers;
 mod cache;
 mod checkpoint;
+mod closed_engines;
 mod compute;
 mod courier;
 mod crowding;
@@ -40,6 +41,7 @@ use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Name};
 
 pub use cache::{DiskCache, cache_folder_name};
+pub use closed_engines::ClosedEngines;
 pub use compute::{Compute, Job};
 pub use node::{Exit, run};
 pub use seats::Process;

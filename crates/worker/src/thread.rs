@@ -3,6 +3,7 @@
 use std::hint::black_box;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use freshet_net::{cpu_quota, process_cpu_time, process_usage, thread_cpu_time};
@@ -16,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::crowding::{self, Crowding};
 use crate::lookup_thread::LookupThread;
 use crate::throttling::{Throttling, Times, queue_time, spin};
-use crate::{Compute, DiskCache, Job};
+use crate::{ClosedEngines, Compute, DiskCache, Job};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A process that takes this share of its CPU quota has used it up.
@@ -61,6 +62,9 @@ impl Tally {
 pub struct ComputeThread {
     jobs: SyncSender<Job>,
     watchdog: Option<Box<dyn Watchdog>>,
+    /// `None` while it is being dropped.
+    thread: Option<JoinHandle<()>>,
+    closed: ClosedEngines,
     lookups: Option<LookupThread>,
     tally: Arc<Mutex<Tally>>,
     since: Instant,
@@ -82,14 +86,18 @@ fn probe() -> Duration {
 }
 
 impl ComputeThread {
-    /// `cache` is the one through which the engine reads its sorted runs.
-    pub fn spawn(mut engine: impl Engine + 'static, cache: Option<Arc<DiskCache>>) -> std::io::Result<ComputeThread> {
+    /// `cache` is the one through which the engine reads its sorted runs. Once it is dropped, it is among the `closed`.
+    pub fn spawn(
+        mut engine: impl Engine + 'static,
+        cache: Option<Arc<DiskCache>>,
+        closed: ClosedEngines,
+    ) -> std::io::Result<ComputeThread> {
         let watchdog = engine.watchdog();
         let lookups = engine.concurrent_reader().map(LookupThread::spawn).transpose()?;
         let (jobs, queue) = sync_channel::<Job>(1);
         let shared = Arc::new(Mutex::new(Tally::default()));
         let tally = Arc::clone(&shared);
-        std::thread::Builder::new().name("engine".into()).stack_size(STACK_BYTES).spawn(move || {
+        let thread = std::thread::Builder::new().name("engine".into()).stack_size(STACK_BYTES).spawn(move || {
             let tally = || shared.lock().expect("tallying can't panic");
             let mut next_probe = Instant::now();
             let (mut throttling, mut jobs, mut queued) = (Throttling::default(), Times::default(), Duration::ZERO);
@@ -124,6 +132,8 @@ impl ComputeThread {
         Ok(ComputeThread {
             jobs,
             watchdog,
+            thread: Some(thread),
+            closed,
             lookups,
             tally,
             since: Instant::now(),
@@ -140,6 +150,9 @@ impl Drop for ComputeThread {
     /// The thread ends after its job, and frees the engine.
     fn drop(&mut self) {
         self.interrupt();
+        if let Some((thread, watchdog)) = self.thread.take().zip(self.watchdog.take()) {
+            self.closed.add(thread, watchdog);
+        }
     }
 }
 

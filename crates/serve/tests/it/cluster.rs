@@ -64,7 +64,7 @@ impl Cluster {
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;
             let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
-            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
+            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None, Default::default()).unwrap();
             let worker = tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
             cluster.workers.push(worker.abort_handle());
             cluster.add_gateway(|_| {}).await;
@@ -96,7 +96,7 @@ impl Cluster {
         let mut config =
             freshet_worker::Config::new(pool.into(), relay.local_addr().unwrap().to_string().into(), 1, MEMORY);
         config.replica = Replica::first(pool);
-        let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
+        let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None, Default::default()).unwrap();
         tokio::spawn(freshet_worker::run(config, self.store(), network, compute, pending()));
         tokio::spawn(async move {
             let mut connections = tokio::task::JoinSet::new();
