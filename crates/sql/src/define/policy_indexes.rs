@@ -1,7 +1,7 @@
 //! The indexes that policies need. A reader's lookup may use only a key or an index that begins with her policy's columns
 //! (see [`freshet_rows::lookup::Visible`]), so each other one gets an automatic twin that does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Catalog, Comparison, Expr, ExprKind, Function, Relation, assigned_pools};
 use freshet_protocol::ViewId;
@@ -14,6 +14,9 @@ use crate::Result;
 use crate::bind::policy_for_any_reader;
 use crate::limits::on_large_stack;
 
+/// No more are made for one relation, since each is a copy of its rows.
+const AUTOMATIC_INDEXES_MAX: usize = 16;
+
 /// How a catalog's automatic indexes differ from those that its policies need.
 #[derive(Debug, Default)]
 pub struct PolicyIndexes {
@@ -25,12 +28,19 @@ impl PolicyIndexes {
     pub fn of(catalog: &Catalog) -> PolicyIndexes {
         let protected = catalog.policies.keys().filter(|relation| catalog.is_protected(**relation));
         let mut missing: BTreeSet<_> = on_large_stack(|| protected.flat_map(|it| needed(catalog, *it)).collect());
-        let mut unneeded = Vec::new();
+        let (mut unneeded, mut counts) = (Vec::new(), BTreeMap::<Relation, usize>::new());
         for (id, view) in catalog.views.iter().filter(|(_, view)| view.definition.is_automatic) {
-            if !missing.remove(&(view.reads[0], view.index.clone().expect("it is an index"))) {
+            if missing.remove(&(view.reads[0], view.index.clone().expect("it is an index"))) {
+                *counts.entry(view.reads[0]).or_default() += 1;
+            } else {
                 unneeded.push(*id);
             }
         }
+        missing.retain(|(relation, _)| {
+            let count = counts.entry(*relation).or_default();
+            *count += 1;
+            *count <= AUTOMATIC_INDEXES_MAX
+        });
         PolicyIndexes { missing, unneeded }
     }
 

@@ -172,3 +172,22 @@ fn ddl_never_lifts_row_security_or_drops_history_unasked() {
     assert!(has_kept_an_original);
     assert_eq!(applied.len(), STATEMENTS.len());
 }
+
+#[test]
+fn a_relation_gets_a_limited_number_of_automatic_indexes() {
+    let mut catalog = Catalog::default();
+    let mut indexes_after = |sql: &str| {
+        catalog = apply(&catalog, sql).expect(sql).0;
+        catalog.views.values().filter(|view| view.definition.is_automatic).count()
+    };
+    let columns = String::from_iter((0..20).map(|n| format!(", c{n} TEXT")));
+    for (table, earlier) in [("t", 0), ("u", 16)] {
+        indexes_after(&format!("CREATE TABLE {table} (id INT PRIMARY KEY{columns})"));
+        indexes_after(&format!("ALTER TABLE {table} ENABLE ROW LEVEL SECURITY"));
+        for n in 0..20 {
+            let policy = format!("CREATE POLICY p{n} ON {table} USING (c{n} = current_user)");
+            assert_eq!(indexes_after(&policy), earlier + 16.min(n + 1));
+        }
+    }
+    assert_eq!(indexes_after("DROP POLICY p0 ON t"), 32, "one that had to wait takes the place");
+}
