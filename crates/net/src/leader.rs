@@ -14,7 +14,7 @@ use freshet_protocol::status::ClusterState;
 use freshet_protocol::{Admission, Epoch, Message, Peer, Term, Witness};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Fuse, FusedFuture};
+use futures::future::{BoxFuture, Fuse, FusedFuture, join};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::{Event, Network};
@@ -26,6 +26,8 @@ const SILENCE: Duration = Duration::from_millis(800);
 const REDIAL_AFTER: Duration = Duration::from_secs(3);
 /// The pause between two lookups of the leader in the store.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(150);
+/// For how long a node tries to write while its leader can't.
+const WRITE_TEST: Duration = Duration::from_secs(2);
 
 /// What [`LeaderLink::recv`] reports.
 #[derive(Debug)]
@@ -170,10 +172,13 @@ impl LeaderLink {
             }),
             Admission::Challenge(ref path) | Admission::Provisional(ref path) => {
                 self.is_provisional = matches!(admission, Admission::Provisional(_));
-                let (store, path) = (self.store.clone(), path.clone());
-                self.proving = async move { store.digest(&path).await }.boxed().fuse();
+                self.proving = prove(self.store.clone(), path.clone(), self.is_provisional).boxed().fuse();
                 None
             }
+            Admission::Refused if self.is_provisional => Some(LinkEvent::Refused(format!(
+                "the store of the coordinator at {address} takes no writes, but this node's does or lacks its last log entry. \
+                 So the two may run on different copies of the store"
+            ))),
             Admission::Refused => {
                 let reason = format!(
                     "its store lacks the newest log entry of the coordinator at {address}, so the two run on different \
@@ -220,6 +225,16 @@ impl LeaderLink {
             other => Some(LinkEvent::Other(other)),
         }
     }
+}
+
+/// The answer to a challenge. A copy that was made while the store takes no writes has the last entry too, so it gives itself
+/// away only by taking one.
+async fn prove(store: Store, entry: String, is_provisional: bool) -> Result<Option<u64>, StoreError> {
+    // If the outage has only just ended, the leader hangs up meanwhile.
+    if is_provisional && join(store.takes_write_within(WRITE_TEST), sleep(WRITE_TEST)).await.0 {
+        return Ok(None);
+    }
+    store.digest(&entry).await
 }
 
 #[cfg(test)]
