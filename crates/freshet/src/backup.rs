@@ -1,10 +1,13 @@
 //! `freshet backup` and `freshet restore`. Both work on stores alone, and talk to no node.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use freshet_coordinator::Copied;
 use freshet_net::Clock;
 use indicatif::HumanBytes;
 
+use crate::node::cache_root;
 use crate::process::print;
 
 #[derive(clap::Args)]
@@ -15,6 +18,10 @@ pub struct BackupFlags {
     /// An empty directory or prefix, or an earlier backup of this cluster, to which only what is new is copied
     #[arg(long, value_name = "STORE")]
     to: String,
+    /// The --cache of a coordinator on this machine, which shows if the store has lost the end of its log [default: freshet,
+    /// in the user's cache directory]
+    #[arg(long, value_name = "DIR")]
+    cache: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -27,8 +34,10 @@ pub struct RestoreFlags {
     store: String,
 }
 
-pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
-    let Copied { public_epoch: epoch, objects, bytes, damaged, .. } = freshet_coordinator::back_up(&store, &to).await?;
+pub async fn back_up(BackupFlags { store, to, cache }: BackupFlags) -> Result<()> {
+    let cache_folder = |cluster| cache_root(cache).join(freshet_worker::cache_folder_name(cluster));
+    let Copied { public_epoch: epoch, objects, bytes, damaged, .. } =
+        freshet_coordinator::back_up(&store, &to, cache_folder).await?;
     if damaged > 0 {
         print(format_args!("{damaged} objects of the earlier backup were damaged, and the backup is now sound again"))?;
     }

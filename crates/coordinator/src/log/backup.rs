@@ -9,6 +9,7 @@
 //! - Every object is verified, whether it is copied or the backup has it already. A restore verifies all of them before it writes anything.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,14 +111,25 @@ pub struct Copied {
 
 /// Brings the backup at `to` up to date with the store at `from`. It then holds every batch acknowledged before the call.
 ///
-/// It also reads the objects that the backup has already, and replaces those that are damaged.
-pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
+/// It also reads the objects that the backup has already, and replaces those that are damaged. `cache_folder` says where a
+/// coordinator of this cluster would have its bookmark on this machine.
+pub async fn back_up(
+    from: &str,
+    to: &str,
+    cache_folder: impl FnOnce(ClusterId) -> PathBuf + Send + 'static,
+) -> Result<Copied, BackupError> {
     let source = Found::unless_failing_for(from, PATIENCE).await?;
     let cluster = cluster_of(&source)?;
     let (backup, purpose) = (Found::unless_failing_for(to, PATIENCE).await?, Identity::Backup { of: cluster });
     unless_failing(&[&source, &backup], async {
         if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
             return Err(BackupError::Occupied(to.to_owned()));
+        }
+        // The bookmark is that of the original, which a backup or a copy in another place may well be behind.
+        if let Some(identity) = source.identity.clone()
+            && source.check_runnable(identity).await.is_ok()
+        {
+            source.store.keep_bookmark_in(move || cache_folder(cluster)).await;
         }
         extend_backup(&usual_config(), &source.store, &backup.store).await
     })

@@ -289,11 +289,7 @@ impl Log {
             }
         }
         self.check_end(&ledger, newest)?;
-        if ledger.next_entry < self.store.bookmark() {
-            Err(StoreError::WentBack(self.store.stored_name(path(ENTRIES, ledger.next_entry))))
-        } else {
-            Ok(ledger)
-        }
+        Ok(ledger)
     }
 
     /// Segments are too many to list for this, and a checkpoint follows them soon.
@@ -302,10 +298,16 @@ impl Log {
         state.iter().chain(&catalogs).map(|key| key.born).max()
     }
 
-    /// Fails if the log has lost its end, going by a birth that was seen before the ledger was loaded. An object is born in an
-    /// epoch that is in the log already or, if it is a merge's, in the next.
+    /// Fails if the log has lost its end, going by the bookmark or by a birth that was seen before the ledger was loaded.
+    /// An object is born in an epoch that is in the log already or, if it is a merge's, in the next.
     fn check_end(&self, ledger: &Ledger, birth: Option<Epoch>) -> Result<(), StoreError> {
-        if birth > Some(ledger.sealed().epoch.next()) { Err(self.missing_entry(ledger.next_entry)) } else { Ok(()) }
+        if birth > Some(ledger.sealed().epoch.next()) {
+            Err(self.missing_entry(ledger.next_entry))
+        } else if ledger.next_entry < self.store.bookmark() {
+            Err(StoreError::WentBack(self.store.stored_name(path(ENTRIES, ledger.next_entry))))
+        } else {
+            Ok(())
+        }
     }
 
     /// Applies what others have appended, and says whether there was any. The ledger never goes back.

@@ -143,6 +143,11 @@ fn text(path: &Path) -> &str {
     path.to_str().unwrap()
 }
 
+async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
+    let cache = Path::new(from).with_extension("cache");
+    super::back_up(from, to, |_| cache).await
+}
+
 fn in_memory() -> Store {
     Store::over(Arc::new(InMemory::new()), 0)
 }
