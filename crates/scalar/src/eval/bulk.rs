@@ -7,8 +7,11 @@
 //! Evaluating a batch computes every branch of a `CASE` for all rows. If a single row produces too much text in that
 //! way, it is evaluated once more with short-circuiting, so that it fails only for text that it really needs.
 
-use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, GenericByteBuilder, new_null_array};
 use arrow::compute::concat;
+use arrow::datatypes::{BinaryType, ByteArrayType, Utf8Type};
 use freshet_plan::{Expr, ExprKind, Function, Type, held_as_bytes};
 use freshet_rows::data_type;
 
@@ -18,6 +21,8 @@ use crate::{Code, Error};
 /// The most bytes of text that all steps of one evaluation may produce. It is twice the size of the largest batch that
 /// a client can send.
 pub(super) const TEXT_BYTES_MAX: usize = 128 << 20;
+/// The same for several rows together, which can as well be evaluated apart. It must fit beside the smallest worker's state.
+pub(super) const PIECE_BYTES_MAX: usize = 32 << 20;
 /// The most bytes that the results for one batch may take. Arrow's 32-bit offsets would overflow at 2 GiB.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 
@@ -68,6 +73,10 @@ impl Guard {
 }
 
 impl Room {
+    fn for_rows(rows: usize) -> Room {
+        Room(if rows > 1 { PIECE_BYTES_MAX } else { TEXT_BYTES_MAX })
+    }
+
     /// Charges a step's result, and returns whether it fits. A constant is charged once for each row, since the next
     /// step may copy it to all of them.
     pub fn take(&mut self, result: &Operand, len: usize) -> bool {
@@ -105,7 +114,7 @@ impl Operand {
 
 impl Node {
     pub(super) fn evaluate_in_pieces(&self, expr: &Expr, columns: &[ArrayRef], len: usize) -> Operand {
-        self.evaluate(expr, columns, len, &mut Room(TEXT_BYTES_MAX))
+        self.evaluate(expr, columns, len, &mut Room::for_rows(len))
             .unwrap_or_else(|| self.piece_by_piece(expr, columns, len))
     }
 
@@ -140,7 +149,7 @@ impl Node {
         while start < len {
             rows = rows.min(len - start);
             let slices: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
-            let piece = match self.evaluate(expr, &slices, rows, &mut Room(TEXT_BYTES_MAX)) {
+            let piece = match self.evaluate(expr, &slices, rows, &mut Room::for_rows(rows)) {
                 Some(piece) => Operand { array: piece.expanded(rows), is_constant: false, ..piece },
                 None if rows == 1 => {
                     Operand { is_constant: false, ..self.evaluate_lazily(expr, &slices, &mut Room(TEXT_BYTES_MAX)) }
@@ -158,7 +167,20 @@ impl Node {
             arrays.push(piece.array);
             start += rows;
         }
-        let array = concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>()).expect("they fit one array");
+        let array = match self.ty {
+            Type::Text => concat_strings::<Utf8Type>(arrays),
+            held_as_bytes!() => concat_strings::<BinaryType>(arrays),
+            _ => concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>()).expect("they fit one array"),
+        };
         Operand { failures, ..Operand::new(array, self.ty) }
     }
+}
+
+/// Frees each piece once it is copied, so that the strings are never all held twice.
+fn concat_strings<T: ByteArrayType>(pieces: Vec<ArrayRef>) -> ArrayRef {
+    let mut whole = GenericByteBuilder::<T>::new();
+    for piece in pieces {
+        whole.append_array(piece.as_bytes()).expect("they fit one array");
+    }
+    Arc::new(whole.finish())
 }

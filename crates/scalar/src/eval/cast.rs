@@ -120,7 +120,10 @@ fn from_jsonb(json: jsonb::Jsonb, to: Type) -> Result<Value> {
 
 fn cast_items(list: List, to: Element, parse: impl Fn(&str, Type) -> Result<Value> + Copy) -> Result<Vec<u8>> {
     let items = Operand::new(list.column(), list.element.ty());
-    let result = convert(&Call { len: items.array.len(), args: &[items], ty: to.ty(), memo: &Memo::new() }, parse);
+    let result = convert(
+        &Call { len: items.array.len(), args: &[items], ty: to.ty(), memo: &Memo::new(), piece_bytes_max: usize::MAX },
+        parse,
+    );
     match result.failures.into_iter().next() {
         Some(failure) => Err(failure.error),
         None => Ok(array::of_column(to, &result.array)),

@@ -36,6 +36,8 @@ pub(crate) struct Call<'a> {
     pub ty: Type,
     pub len: usize,
     pub memo: &'a Memo,
+    /// Once the results have more text than this, it overflows in place of going on to another row.
+    pub piece_bytes_max: usize,
 }
 
 impl Call<'_> {
@@ -46,6 +48,9 @@ impl Call<'_> {
         let mut builder = R::builder(self.len);
         let (mut failures, mut null_rows) = (Vec::new(), Vec::new());
         for row in 0..self.len {
+            if R::text_bytes(&builder) > self.piece_bytes_max {
+                return Operand::overflowed(self.ty, self.len);
+            }
             if skipped.as_ref().is_none_or(|skipped| skipped.is_valid(row)) {
                 match compute(row).and_then(|value| value.add_to(&mut builder, self.ty)) {
                     Ok(true) => continue,

@@ -134,7 +134,8 @@ impl Node {
             Step::Column(index) => Operand::new(columns[*index].clone(), self.ty),
             Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
             Step::Strict(kernel, memo) => {
-                let mut result = kernel(&Call { args: &args, ty: self.ty, len, memo });
+                let mut result =
+                    kernel(&Call { args: &args, ty: self.ty, len, memo, piece_bytes_max: bulk::PIECE_BYTES_MAX });
                 freshet_limits::note_computed(len);
                 if !result.failures.is_empty() {
                     self.set_sites(expr, &args, &mut result.failures);

@@ -27,6 +27,12 @@ pub(crate) trait Output: Sized {
     /// Appends a placeholder for a NULL.
     fn skip(builder: &mut Self::Builder);
 
+    /// The size of the strings that have been added.
+    #[inline]
+    fn text_bytes(_builder: &Self::Builder) -> usize {
+        0
+    }
+
     fn finish(builder: Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef;
 }
 
@@ -134,6 +140,11 @@ macro_rules! variable_width {
             #[inline]
             fn skip(builder: &mut Strings) {
                 builder.offsets.push(builder.bytes.len() as i32);
+            }
+
+            #[inline]
+            fn text_bytes(builder: &Strings) -> usize {
+                builder.bytes.len()
             }
 
             fn finish(builder: Strings, _: Type, nulls: Option<NullBuffer>) -> ArrayRef {

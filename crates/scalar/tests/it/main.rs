@@ -115,6 +115,13 @@ fn text_on_the_way_to_a_result_may_be_more_than_a_batch_can_hold() {
 }
 
 #[test]
+fn text_that_is_not_kept_is_made_in_small_pieces() {
+    let length = resolve("octet_length", vec![resolve("repeat", vec![text("ab"), x()]).unwrap()]);
+    let fits = |bytes| if bytes < 48 << 20 { Ok(()) } else { Err(bytes) };
+    assert_eq!(freshet_limits::supervise(fits, || evaluate_batch(length)), Ok((0, Value::Int(1 << 19))));
+}
+
+#[test]
 fn a_result_that_a_batch_can_not_hold_is_an_error() {
     for huge in [Ok(text(&"x".repeat(1 << 20))), resolve("repeat", vec![text("ab"), x()])] {
         assert_eq!(evaluate_batch(huge), (BATCH_ROWS_MAX, Value::Null));
