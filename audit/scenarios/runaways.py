@@ -60,9 +60,9 @@ async def large_batches(cluster, traffic, rng):
 
 @scenario(memory="48MiB")
 async def poison_batches(cluster, traffic, rng, is_wide=True):
-    """A batch has wide rows, for which a lone worker has neither memory nor disk. Its last write survives a stop and a crash."""
+    """A batch has a very wide row, for which a lone worker has neither memory nor disk. Its last write survives a stop and a crash."""
     clients = traffic.clients
-    await clients.must("CREATE TABLE tallies (id BIGINT PRIMARY KEY, n BIGINT, x INT, pad TEXT GENERATED ALWAYS AS (repeat('x', x)) STORED)")
+    await clients.must("CREATE TABLE tallies (id BIGINT PRIMARY KEY, n BIGINT, pad TEXT)")
     await asyncio.gather(*(cluster.leave(name) for name in WORKERS[1:]))
     for turn in (1, 2):
         if is_wide:
@@ -70,7 +70,7 @@ async def poison_batches(cluster, traffic, rng, is_wide=True):
             await cluster.crash(WORKERS[0], seconds=0)
         await settled(cluster, traffic)
         keys = "".join(f"{key},0,1\n" for key in range(5000))
-        data = "id,n,x\n" + ("0,0,35000\n" * 4096 + keys if is_wide else keys * 1000) + f"0,{turn},1\n"
+        data = "id,n,pad\n" + (f"0,0,{'x' * 36_000_000}\n" + keys if is_wide else keys * 1000) + f"0,{turn},1\n"
         request = {"params": {"producer": "poisoner", "seq": turn}, "headers": {"Content-Type": "text/csv"}}
         code, reply = await clients.call("POST", "/v1/tables/tallies/rows", data=data, **request)
         assert code == 200, reply

@@ -20,6 +20,8 @@ use crate::run::Run;
 
 /// Slices are merged only up to this size as stored, so that merging makes no batch of wide rows much larger.
 const MERGED_BYTES_MAX: usize = 256 * 1024;
+/// A keyed table holds a slice as columns, as rows and as records, in buffers that double, before its supervisor is next asked.
+const COPIES_OF_WRITES: usize = 6;
 
 pub struct Reading {
     pub input: Input,
@@ -105,10 +107,14 @@ impl Run<'_> {
 
     fn decode(&mut self, reading: &Reading, entrance: &Entrance) -> Result<Vec<ArrayRef>, Stop> {
         self.timed(entrance.vertex, |run| {
+            // The rows of each batch are counted when its turn comes.
+            run.probe.reads.add_rows(0, reading.size());
+            if entrance.keyed {
+                freshet_limits::before_allocating(COPIES_OF_WRITES * reading.size());
+            }
             let columns = reading.decode(entrance)?;
             let bytes = Batch::inserts(columns.clone(), reading.input.slice.rows as usize).bytes();
-            // The rows of each batch are counted when its turn comes.
-            run.probe.reads.add_rows(0, bytes);
+            run.probe.reads.add_rows(0, bytes.saturating_sub(reading.size()));
             Ok(columns)
         })
     }

@@ -18,10 +18,10 @@ use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write, Wri
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
 use freshet_rows::{Codec, key_hash};
-use freshet_store::Block;
 use freshet_uplink::{Room, Unanswered, UnstoredWrite, Upload};
 
 use crate::error::OUTCOME_UNKNOWN;
+use crate::slices::encode_slices;
 use crate::turns::Turn;
 use crate::{Error, EventTimes, Gateway, Grant, Kind, Result};
 
@@ -34,8 +34,6 @@ pub(crate) const WORKING_FACTOR: usize = 2;
 pub(crate) const TABLE_CHANGED: &str = "table_changed";
 /// How often such a batch is read again before its client is asked to send it again.
 const REREADS_MAX: usize = 3;
-/// One worker reads a slice whole, and the first stage of an epoch waits for the worker with the most to read.
-const SLICE_ROWS_MAX: usize = 4096;
 /// A batch of more rows does not list its keys to the coordinator, and counts as a write to all keys of its table.
 const LISTED_KEYS_MAX: usize = 256;
 /// The same for the rows of a statement or a transaction. Beyond it, other transactions under `REPEATABLE READ` may fail.
@@ -399,14 +397,4 @@ pub fn pack(
     pieces.iter().for_each(|columns| times.add(table, columns));
     let slices = pieces.iter().flat_map(|columns| encode_slices(columns)).collect();
     Write { table: id, altered: table.alterations.version, operation, event_times: times.bounds(horizon), slices }
-}
-
-/// Cuts rows into slices, and gives each with its number of rows.
-pub(crate) fn encode_slices(columns: &[ArrayRef]) -> impl Iterator<Item = (Block, u32)> {
-    let total = columns.first().map_or(0, |column| column.len());
-    (0..total).step_by(SLICE_ROWS_MAX).map(move |start| {
-        let rows = SLICE_ROWS_MAX.min(total - start);
-        let slice: Vec<ArrayRef> = columns.iter().map(|column| column.slice(start, rows)).collect();
-        (Block::plain(&[freshet_rows::encode_slice(&slice)]), rows as u32)
-    })
 }

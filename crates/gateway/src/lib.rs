@@ -15,6 +15,7 @@ mod live;
 mod metrics;
 mod rest;
 pub mod sinks;
+mod slices;
 pub mod sources;
 mod sql;
 mod status;

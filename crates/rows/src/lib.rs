@@ -31,7 +31,7 @@ pub use distinct::Distinct;
 pub use field::Field;
 pub use hash::{key_hash, vnode_of, vnode_of_hash};
 pub use partitioner::{Partitioner, Spread, key_entropy};
-pub use slice::{decode_slice, encode_slice};
+pub use slice::{decode_slice, encode_slice, encode_uncompressed_slice};
 pub use values::{array_of, data_type, value_at};
 
 /// The error for bytes from another node or from the store that can't be decoded.

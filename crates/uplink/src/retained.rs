@@ -113,7 +113,7 @@ impl RetainedSlices {
         while let Some((epoch, input)) =
             self.inputs.pop_if(|_| inputs.len() < self.slices_max && bytes < READ_BYTES_MAX)
         {
-            bytes += u64::from(input.slice.bundled.map_or(input.slice.extent.len, |_| input.slice.bytes));
+            bytes += u64::from(input.slice.bytes);
             read_from = (epoch, input.position);
             inputs.push(input);
         }

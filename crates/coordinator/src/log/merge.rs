@@ -60,7 +60,7 @@ impl Census {
 }
 
 fn is_small(slice: &Slice) -> bool {
-    slice.extent.len < LARGE_BLOCK_BYTES
+    slice.extent.len < LARGE_BLOCK_BYTES && slice.bytes < BUNDLE_BYTES_FULL
 }
 
 /// One page takes the place of several consecutive ones.

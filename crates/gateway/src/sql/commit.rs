@@ -32,7 +32,8 @@ use super::transaction::check_unaltered;
 use super::write::{CONFLICT_TIME_MAX, WRITE_BYTES_MAX};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
-use crate::ingest::{STATEMENT_KEYS_MAX, add_keys, encode_slices, hash_key};
+use crate::ingest::{STATEMENT_KEYS_MAX, add_keys, hash_key};
+use crate::slices::encode_slices;
 use crate::{Error, EventTimes, FUTURE_MAX, Result, pack};
 
 /// How often a commit with DDL tells the coordinator that it is still running.

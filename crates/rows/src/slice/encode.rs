@@ -6,6 +6,18 @@ use crate::{Distinct, varint};
 
 /// Encodes rows as a slice. `columns` must be all of the table's columns, each as an array of its [`crate::data_type`].
 pub fn encode_slice(columns: &[ArrayRef]) -> Vec<u8> {
+    encode(columns, put_packed)
+}
+
+/// As [`encode_slice`], and in the same format, but long strings take their full length.
+pub fn encode_uncompressed_slice(columns: &[ArrayRef]) -> Vec<u8> {
+    encode(columns, put_literally)
+}
+
+/// Writes the bytes of a column's strings.
+type Packer = fn(&mut Vec<u8>, &[u8]);
+
+fn encode(columns: &[ArrayRef], pack: Packer) -> Vec<u8> {
     let rows = columns.first().map_or(0, |column| column.len());
     let mut out = Vec::with_capacity(4 * rows * columns.len());
     varint::put(&mut out, rows as u64);
@@ -14,12 +26,12 @@ pub fn encode_slice(columns: &[ArrayRef]) -> Vec<u8> {
             Some(nulls) => varint::put_bytes(&mut out, &nulls.inner().sliced()[..rows.div_ceil(8)]),
             None => varint::put_bytes(&mut out, &[]),
         }
-        put_values(&mut out, column);
+        put_values(&mut out, column, pack);
     }
     out
 }
 
-fn put_values(out: &mut Vec<u8>, column: &dyn Array) {
+fn put_values(out: &mut Vec<u8>, column: &dyn Array, pack: Packer) {
     match column.data_type() {
         DataType::Boolean => varint::put_bytes(out, &column.as_boolean().values().sliced()[..column.len().div_ceil(8)]),
         DataType::Int16 => put_integers::<Int16Type>(out, column),
@@ -29,8 +41,8 @@ fn put_values(out: &mut Vec<u8>, column: &dyn Array) {
         DataType::Time64(_) => put_integers::<Time64MicrosecondType>(out, column),
         DataType::Timestamp(..) => put_integers::<TimestampMicrosecondType>(out, column),
         DataType::Decimal128(..) => put_numerics(out, column.as_primitive::<Decimal128Type>().values()),
-        DataType::Utf8 => put_texts(out, column.as_string()),
-        DataType::Binary => put_strings(out, column.as_binary::<i32>()),
+        DataType::Utf8 => put_texts(out, column.as_string(), pack),
+        DataType::Binary => put_strings(out, column.as_binary::<i32>(), pack),
         DataType::FixedSizeBinary(_) => put_packed(out, column.as_fixed_size_binary().value_data()),
         primitive => {
             let (data, width) = (column.to_data(), primitive.primitive_width().expect("the rest are primitive"));
@@ -73,7 +85,7 @@ fn put_numerics(out: &mut Vec<u8>, units: &[i128]) {
     }
 }
 
-fn put_texts(out: &mut Vec<u8>, texts: &StringArray) {
+fn put_texts(out: &mut Vec<u8>, texts: &StringArray, pack: Packer) {
     if let Some(Distinct { codes, examples }) = Distinct::short_texts(texts, u8::MAX.into()) {
         out.extend([COMPACT, examples.len() as u8]);
         for row in examples {
@@ -82,17 +94,28 @@ fn put_texts(out: &mut Vec<u8>, texts: &StringArray) {
         out.extend(codes.iter().map(|code| *code as u8));
     } else {
         out.push(PLAIN);
-        put_strings(out, texts);
+        put_strings(out, texts, pack);
     }
 }
 
-fn put_strings<T: ByteArrayType<Offset = i32>>(out: &mut Vec<u8>, strings: &GenericByteArray<T>) {
+fn put_strings<T: ByteArrayType<Offset = i32>>(out: &mut Vec<u8>, strings: &GenericByteArray<T>, pack: Packer) {
     let offsets = strings.value_offsets();
     put_narrowed(out, offsets.windows(2).map(|ends| (ends[1] - ends[0]).into()));
-    put_packed(out, &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize]);
+    pack(out, &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize]);
 }
 
 /// Writes the bytes compressed with LZ4. Their original length is not written, since the reader can work it out.
 fn put_packed(out: &mut Vec<u8>, bytes: &[u8]) {
     varint::put_bytes(out, &lz4_flex::block::compress(bytes));
+}
+
+/// Writes the bytes as an LZ4 block with one run of literals. Its length is a nibble, and from 15 on a sum of further bytes.
+fn put_literally(out: &mut Vec<u8>, bytes: &[u8]) {
+    let mut head = vec![(bytes.len().min(15) as u8) << 4];
+    if let Some(more) = bytes.len().checked_sub(15) {
+        head.extend(std::iter::repeat_n(u8::MAX, more / 255).chain([(more % 255) as u8]));
+    }
+    varint::put(out, (head.len() + bytes.len()) as u64);
+    out.extend(head);
+    out.extend_from_slice(bytes);
 }

@@ -2,8 +2,7 @@
 
 use super::*;
 
-const COLUMNS: &str =
-    "id BIGINT PRIMARY KEY, n BIGINT, x INT, y FLOAT, pad TEXT GENERATED ALWAYS AS (repeat('x', x)) STORED";
+const COLUMNS: &str = "id BIGINT PRIMARY KEY, n BIGINT, x INT, y FLOAT, pad TEXT";
 
 impl Scene {
     /// One worker with so much memory and disk, and a gateway that can decode the wide rows.
@@ -13,11 +12,11 @@ impl Scene {
         Scene::with_layout(|layout| Layout { workers: 1, threads: 1, worker_flags, gateway_flags, ..layout }).await
     }
 
-    /// The first rows take 120 MB, and no step divides them. Then each of 5,000 keys is written ten times, last with 999.
+    /// The first row takes 28 MB, and no step divides it. Then each of 5,000 keys is written ten times, last with 999.
     async fn send_wide_rows(&mut self) {
-        let mut csv = "id,n,x,y\n".to_owned() + &"0,0,30000,1\n".repeat(4096);
+        let mut csv = format!("id,n,x,y,pad\n0,0,1,1,{}\n", "x".repeat(28_000_000));
         for row in 0..50_000 {
-            writeln!(csv, "{},{},1,1", row % 5000, 990 + row / 5000).unwrap();
+            writeln!(csv, "{},{},1,1,x", row % 5000, 990 + row / 5000).unwrap();
         }
         self.send("t", csv, WAIT_MAX).await.unwrap();
     }

@@ -130,7 +130,7 @@ def stopped_table_drops_shown_alerts():
         cluster.commands["w1"] += ["--cache-size", "32MiB"]
         cluster.restart("w1")
         assert cluster.settles(60)
-        batch = b"id,n,x,y\n" + b"100,7,30000,1\n" * 4096 + b"".join(b"%d,7,1,1\n" % (100 + key) for key in range(5000))
+        batch = rig.wide_batch(first=100, n=7)
         sender, kept = rig.spawn(lambda: cluster.ask("POST", "/v1/tables/t/rows", batch, "text/csv", timeout=300)), 0
         while sender.is_alive():
             kept += cluster.sql(f"INSERT INTO t VALUES ({-1 - kept}, 1)", timeout=300)[0] == 200
