@@ -19,8 +19,11 @@ Nothing else grew by over 0.4 MiB in a gateway during the second run.
 **Fix.** A directory store has threads of its own, 32 for reads and 32 for writes. They replace the limit that coordinators and workers had on all blocking threads.
 That limit does not suit a gateway, where 128 steps of live queries may each hold a thread and wait. A semaphore lost too: a thread that has ended its task is not idle yet, so threads can outnumber the permits.
 
+**That was not enough.** In 30 minutes the gateway kept to 53 threads, but went from 150 to 226 MiB. The other went from 59 to 103 MiB, of which 90% were huge pages. The coordinators rose from 40 to 120 MiB as their threads rose to 37.
+So the store's threads now end after 50 ms of idleness, and a gateway uses no huge pages, each of which one lasting block can hold on to.
+
 The two lists stay as they are. They are bounded, and [the limits](../docs/reference/limits.md) now give their sizes.
 
-**Cost.** A gateway has at most 32 reads of a directory in flight. That was not measured on a slow file system.
+**Cost.** A gateway has at most 32 reads of a directory in flight. That was not measured on a slow file system. Nor was the CPU time of starting threads more often, or of small pages.
 
 **Test.** `room.reads_multiply_threads`: 275 threads before, and 50 after.

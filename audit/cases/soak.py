@@ -8,7 +8,6 @@ size, so a run of under 20 minutes may fail although nothing leaks.
 """
 
 import argparse
-import contextlib
 import itertools
 import os
 import random
@@ -40,15 +39,18 @@ class Soak:
     def __init__(self, cluster, hook, seed):
         self.cluster, self.hook, self.dice = cluster, hook, random.Random(seed)
         self.is_over, self.rounds, self.samples = threading.Event(), Counter(), defaultdict(list)
+        self.failures = Counter()
 
     def repeat(self, step, pause):
-        """A step may fail for a fault. Only those that succeed are counted."""
+        """A step may fail for a fault."""
         for number in itertools.count():
             if self.is_over.wait(pause):
                 return
-            with contextlib.suppress(AssertionError, StopIteration, *NO_ANSWER):
+            try:
                 step(number)
                 self.rounds[step.__name__] += 1
+            except (AssertionError, StopIteration, *NO_ANSWER) as error:
+                self.failures[f"{step.__name__}: {error!r:.200}"] += 1
 
     def load(self, number):
         notes = [{"id": (50 * number + n) % 2000, "kind": n % 7, "note": os.urandom(100).hex()} for n in range(50)]
@@ -112,7 +114,7 @@ class Soak:
             medians = [statistics.median(values[len(values) * n // 4:len(values) * (n + 1) // 4] or [0]) for n in range(4)]
             growing += [name] * (grows := medians[3] > GROWTH_MAX * medians[2] + NOISE[unit])
             print(f"{name:12} {unit:8}", *(f"{median:8.1f}" for median in medians), "GROWS" if grows else "")
-        print(dict(self.rounds), flush=True)
+        print(dict(self.rounds), f"The commonest failures: {self.failures.most_common(5)}", sep="\n", flush=True)
         return not growing
 
 

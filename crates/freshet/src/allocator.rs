@@ -27,17 +27,17 @@ const RESIDENT_SLACK_BYTES: u64 = 176 << 20;
 /// A worker that its swap file has failed starts afresh with this variable, and then does without one.
 pub const NO_SWAP_VARIABLE: &str = "FRESHET_NO_SWAP";
 /// The options that make the allocator frugal, and their values.
-const FRUGAL_OPTIONS: [(mimalloc::mi_option_t, c_long); 5] = [
-    // Free pages go back to the kernel after 10 ms,
+const FRUGAL_OPTIONS: [(mimalloc::mi_option_t, c_long); 4] = [
+    // Free pages go back to the kernel after 10 ms.
     (mimalloc::mi_option_purge_delay, 10),
     (mimalloc::mi_option_arena_purge_mult, 1),
-    // in ranges from 64 KiB up, and not only as whole huge pages.
-    (mimalloc::mi_option_arena_purge_min_size, 64),
     // A thread looks for its free pages ten times as often, and searches longer for a page that is nearly full.
     (mimalloc::mi_option_generic_collect, 1000),
     (mimalloc::mi_option_page_max_candidates, 16),
 ];
 
+/// Without huge pages, free memory goes back to the kernel in ranges from this size up.
+const PURGED_KIB_MIN: c_long = 64;
 /// A frugal gateway gives a block of this size back to the kernel as soon as it is freed.
 const GATEWAY_KEPT_KIB_MAX: c_long = 256;
 
@@ -48,7 +48,10 @@ pub fn become_frugal_at(bytes: u64) -> std::io::Result<()> {
 
 /// As [`become_frugal_at`], but large blocks are not kept at all. The allocator returns delayed ones only in the course of
 /// other work, and a gateway's threads may do little else than copy large buffers. They kept over 250 MiB.
+///
+/// It never uses huge pages. A gateway keeps a little of each epoch for hours, and one such block holds on to a whole page.
 pub fn become_frugal_gateway_at(bytes: u64) -> std::io::Result<()> {
+    avoid_huge_pages();
     when_resident(bytes, || {
         become_frugal();
         // SAFETY: the option is a plain number, and the other call has no preconditions.
@@ -115,6 +118,12 @@ fn become_frugal() {
         // SAFETY: these options are plain numbers, which the allocator reads anew whenever it needs them.
         unsafe { mimalloc::mi_option_set(option, value) };
     }
+    avoid_huge_pages();
+}
+
+fn avoid_huge_pages() {
+    // SAFETY: the option is a plain number, which the allocator reads anew whenever it needs it.
+    unsafe { mimalloc::mi_option_set(mimalloc::mi_option_arena_purge_min_size, PURGED_KIB_MIN) };
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "can't turn off huge pages, so the process may stay above --memory");

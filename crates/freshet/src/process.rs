@@ -39,6 +39,7 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
         false => logger.with_ansi(io::stderr().is_terminal()).init(),
     }
     raise_open_file_limit();
+    freshet_store::limit_file_threads();
     let mut runtime = if threads == Some(1) { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     if let Some(threads) = threads {
         runtime.worker_threads(threads);

@@ -39,6 +39,7 @@ pub use block::Block;
 pub use bookmark::{BOOKMARK, lock_cache_folder};
 pub use bulk::Bulk;
 pub use directory::Room;
+pub use file_threads::limit_file_threads;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
