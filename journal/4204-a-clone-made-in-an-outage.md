@@ -1,6 +1,6 @@
 # 4204: A gateway on a clone that was made in an outage read from the original
 
-**Found by** the fix of [3809](3809-a-new-gateway-needed-a-write.md), which traded P110 for W11.
+**Found by** the fix of [3809](3809-a-new-gateway-needed-a-write.md), which traded P110 for W11. In the simulator's test of W11 the outage could spare the new gateway's host. It now covers that too.
 
 **Cause.** While the store takes no writes, a gateway is let in if it has the last entry. A clone has that too.
 

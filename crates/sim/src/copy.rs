@@ -45,9 +45,9 @@ pub fn join_while_the_store_takes_no_writes(seed: u64) -> Result<(), String> {
     let scenario = Scenario::drill(&mut dice, None, WARM_UP + 2 * STAY);
     let join_late = async |world: &World, _| {
         sleep(WARM_UP).await;
+        world.add(Role::Gateway);
         let ailment = Ailment { symptom: Symptom::Full, hosts: world.hosts(None).into_iter().collect(), share: 1.0 };
         let wait = async {
-            world.add(Role::Gateway);
             let uplink = world.uplinks().pop().expect("it was just added");
             sleep(STAY / 2).await;
             let problems = uplink.cluster().status().map(|status| status.problems.clone()).unwrap_or_default();
