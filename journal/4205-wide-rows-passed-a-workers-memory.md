@@ -10,6 +10,7 @@ A slice is now cut at 1 MiB. If its strings would shrink to under a quarter, and
 so admission, steps and backfills now see the real one. A new field in the log would have done the same, but changed the format. The same rows now take the worker to 54 to 66 MiB.
 
 A keyed table also announces its copies of a slice before it makes them, so a single row that can't fit stops the table first. At first that was done before the slice counted as read. The table then looked like a runaway, and `RESUME` failed with any disk.
+It still failed once that was mended, where a small row replaced the wide one. A table no longer counts as a runaway, so only a lack of memory and disk stops it.
 
 **Cost.** Such slices are encoded twice, and their batches are admitted at the pace of their real size. Slices that were stored earlier stay as wide as they are.
 

@@ -305,6 +305,10 @@ impl Supervisor {
         {
             return Err(self.out_of_memory(leader));
         }
+        // A table's work is in proportion to its writes and to the rows that they replace, however wide those are.
+        if matches!(leader.culprit, Culprit::Table(_)) {
+            return Ok(());
+        }
         // Many views that each keep in proportion may be far beyond that together. That is overload.
         let in_proportion = self.probe.reads.memory();
         let allowed = if leader.amount > FLAGRANT_FACTOR * in_proportion { 0 } else { EXCESS_BYTES_ALLOWED };
