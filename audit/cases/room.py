@@ -120,8 +120,12 @@ def clone_reads_original_in_outage():
         clone.objects = original.objects.copy()
         cluster.environment |= clone.environment
         cluster.add("gateway", "g2")
-        is_refused = lambda: "copies of the store" in str(cluster.status(via="g2").get("problems"))
-        assert until(lambda: is_refused() or cluster.status(via="g2").get("workers"), 90), "it was neither admitted nor refused"
+
+        def is_judged():
+            status = cluster.status(via="g2")
+            return "copies of the store" in str(status.get("problems")) or status.get("workers")
+
+        assert until(is_judged, 90), "it was neither admitted nor refused"
         answer = cluster.sql("TABLE t", via="g2", timeout=5)
         return answer[0] == 200, f"the gateway on the clone answered {str(answer)[:200]}"
 
