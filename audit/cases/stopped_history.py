@@ -1,15 +1,15 @@
 """A stopped table with a history. CONTROL=1 leaves each trigger out."""
 
-from rig import CONTROL, WIDE_BATCH, WIDE_COLUMNS, Cluster, bug, cramped, main
+from rig import CONTROL, WIDE_COLUMNS, Cluster, bug, cramped, main, wide_batch
 
 SCHEMA = f"""CREATE TABLE fees ({WIDE_COLUMNS}) WITH (history = '1 day'); CREATE TABLE trips (id BIGINT, at TIMESTAMPTZ);
     CREATE MATERIALIZED VIEW bill AS SELECT f.n FROM trips t JOIN fees FOR SYSTEM_TIME AS OF t.at f ON f.id = t.id"""
 
 
 def load(c):
-    """Has WIDE_BATCH acknowledged. It stops the table, except in a control."""
+    """Has wide_batch() acknowledged. It stops the table, except in a control."""
     if CONTROL:
-        assert c.ask("POST", "/v1/tables/fees/rows", WIDE_BATCH, "text/csv", timeout=90)[0] == 200
+        assert c.ask("POST", "/v1/tables/fees/rows", wide_batch(), "text/csv", timeout=90)[0] == 200
     else:
         assert c.stop_table("fees")
 
