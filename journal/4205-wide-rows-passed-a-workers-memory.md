@@ -23,7 +23,7 @@ The scenario's view that spins keeps only a sum, and took a worker to 302 MiB. S
 `room.wide_rows_pass_memory`, `room.wide_rows_stop_table`, `text_that_is_not_kept_is_made_in_small_pieces` and `wide_rows_are_cut_by_their_size_and_do_not_hide_it`.
 
 The tests of stopped tables [relied on wide batches](3374-stopped-tables-are-tested-in-the-real-mode.md). They now send one row of 28 or 36 MB, and assert what they did before.
-Two of their cases inserted a key that the table had, and took the 23505 for their bug. They now insert a new one.
+The wide column is no longer generated, and an `INSERT` that leaves a column out replaces no row. So one test now gives that column, and two cases insert a new key.
 
 `full_swap_passes_memory` and `slow_disk_passes_memory`, for which P30 was weakened, no longer stand: the peaks were 207 and 128 MiB of 232.
 

@@ -90,7 +90,7 @@ async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
 
     // That pool has no backpressure, so the table takes batches, which the pool applies after those that it holds.
     scene.restart_with_more_disk(&[small]).await;
-    scene.run("INSERT INTO t VALUES (1, -7, 0, 0); ALTER TABLE t RESUME").await;
+    scene.run("INSERT INTO t VALUES (1, -7, 0, 0, ''); ALTER TABLE t RESUME").await;
     let least = "CREATE MATERIALIZED VIEW least_n WITH (pool = 'small') AS SELECT min(n) FROM t; TABLE least_n";
     assert_eq!(scene.run(least).await, json!([[-7]]));
     while scene.run("SELECT count(*) FROM brief").await != json!([[0]]) {
