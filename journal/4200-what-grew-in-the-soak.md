@@ -21,6 +21,9 @@ That limit does not suit a gateway, where 128 steps of live queries may each hol
 
 **That was not enough.** In 30 minutes the gateway kept to 53 threads, but went from 150 to 226 MiB. The other went from 59 to 103 MiB, of which 90% were huge pages. The coordinators rose from 40 to 120 MiB as their threads rose to 37.
 So the store's threads now end after 50 ms of idleness, and a gateway uses no huge pages, each of which one lasting block can hold on to.
+After ten minutes of a new run the gateways had 87 and 40 MiB, and the coordinators 46 and 37. Whether they level off is not known yet.
+
+Both runs also met a fork that never got on. In the second, each `DROP` of an unrelated table sent it back to its checkpoint, 57 times in nine minutes. That is not mended here.
 
 The two lists stay as they are. They are bounded, and [the limits](../docs/reference/limits.md) now give their sizes.
 
