@@ -24,8 +24,8 @@ fn each_dispatcher_logs_in_and_sees_her_own_live_page() {
     let directory = tempfile::tempdir().unwrap();
     let modules = env::var("NODE_PATH").expect("scripts/test installs the packages, and sets NODE_PATH");
     symlink(modules, directory.path().join("node_modules")).unwrap();
-    // The tokens of `eve` soon expire.
-    let lifetime = r#"ttl: { IdToken: (ctx) => (ctx.oidc.account.accountId === "eve" ? 1 : 3600) }, clientBasedCORS"#;
+    // The tokens of `eve` soon expire, but not before her page has had time to load and to subscribe.
+    let lifetime = r#"ttl: { IdToken: (ctx) => (ctx.oidc.account.accountId === "eve" ? 15 : 3600) }, clientBasedCORS"#;
     fs::write(directory.path().join("provider.mjs"), provider.replace("clientBasedCORS", lifetime)).unwrap();
     let path = format!("{}:{}", Path::new(BINARY).parent().unwrap().display(), env::var("PATH").unwrap());
     let shell = |script: &str| {
