@@ -31,10 +31,12 @@ mod script;
 mod select;
 mod sieve;
 mod snapshot;
+mod stamped;
 mod stored;
 mod swap;
 pub(crate) mod teams;
 mod threads;
+mod time_uses;
 mod timed;
 mod transaction;
 mod visible;
@@ -389,6 +391,7 @@ impl Session {
                     self.sync().await?;
                 }
                 self.note_footprint(running, schema, &select.plan, own_time.filter(|_| reads_own_time));
+                self.note_shown(&select.plan).await?;
                 let by_claims =
                     if reads_claims { select::stored_sources(&select.plan, version) } else { Default::default() };
                 let rows = match tag {
@@ -402,10 +405,9 @@ impl Session {
                 self.settings.take_values(settings);
                 rows
             }
-            Command::Write(mut write) => {
+            Command::Write(write) => {
                 self.settings.check_writable(tag)?;
                 refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
-                timed::guard_stamped_keys(running, schema, &mut write);
                 if !self.is_alone() {
                     return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
                 }

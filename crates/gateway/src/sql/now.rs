@@ -27,7 +27,7 @@ use super::buffer::TableWrites;
 use super::schema::Schema;
 use super::select::{patiently, stored_sources};
 use super::snapshot::follows_clock;
-use super::timed::timed_columns;
+use super::time_uses::{Columns, Flow, Uses};
 use super::write::relations_read;
 use super::{Running, Session};
 use crate::ingest::encode_keys;
@@ -99,7 +99,7 @@ impl Session {
             Some(now) if is_query && reads_now(plan) && read().any(|it| follows_clock(catalog, it)) => *now,
             _ if !keeps_pace => return Ok(Epoch(0)),
             // Once its client knows the time, no gateway may give an earlier one, and no history may still change before it.
-            Some(now) if is_query && timed_columns(plan).contains(&true) => *now,
+            Some(now) if is_query && tells_moment(plan, *now) => *now,
             // The epoch's time becomes `now()`, which must not go back.
             None if reads_now(plan) || self.settings.is_repeatable_read() && !self.is_alone() => {
                 Timestamp(self.gateway.sql.stamps.shown.load(Relaxed))
@@ -108,6 +108,12 @@ impl Session {
         };
         patiently("the next epoch", self.gateway.uplink.until(|cluster| cluster.first_current_from(time))).await
     }
+}
+
+/// Whether the plan's values may tell this `now()` from that of a minute before.
+fn tells_moment(plan: &Plan, now: Timestamp) -> bool {
+    let times = Flow::between([Timestamp(now.0 - 60_000_000), now]);
+    reads_now(plan) && Uses::of(plan, &times, &Columns::new()).columns.iter().any(Flow::moves)
 }
 
 /// Whether one of these relations is a view that reads `now()`, or is computed from one.

@@ -19,7 +19,9 @@ use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites, unexpired}
 use super::commit::altered;
 use super::schema::{Ddl, Schema};
 use super::select::sources;
+use super::stamped::Stale;
 use super::stored::{KeySet, Stored, keys_of, types_of, would_erase};
+use super::timed::ChosenBy;
 use super::write::{reads_its_target, relations_read, tables_behind};
 use super::{Outcome, Running, Session};
 use crate::ingest::{check_target, encode_keys};
@@ -38,7 +40,8 @@ pub(super) struct Transaction {
     pub ddl: Option<Ddl>,
     /// See [`super::now`].
     pub now: Option<Timestamp>,
-    pub copied: BTreeMap<TableId, super::timed::ChosenBy>,
+    pub copied: BTreeMap<TableId, ChosenBy>,
+    pub stale: Stale,
     /// The epoch that its queries are to read, while that has the newest catalog and the workers keep it.
     pub pinned: Option<freshet_protocol::gateway::Sealed>,
     /// After an error within `BEGIN`, it can only be rolled back.
@@ -59,6 +62,8 @@ enum Step {
     Write(TableId, usize),
     /// A table has joined [`Transaction::sources`].
     Source(TableId),
+    /// With what [`Transaction::copied`] had for the table before.
+    Copy(TableId, Option<ChosenBy>),
     Ddl,
 }
 
@@ -78,6 +83,8 @@ impl Transaction {
             match step {
                 Step::Write(table, end) => _ = ends.insert(table, end),
                 Step::Source(table) => _ = self.sources.remove(&table),
+                Step::Copy(table, Some(before)) => _ = self.copied.insert(table, before),
+                Step::Copy(table, None) => _ = self.copied.remove(&table),
                 Step::Ddl => self.ddl.as_mut().expect("it has this DDL").pop(),
             }
         }
@@ -214,6 +221,11 @@ impl Session {
         }
     }
 
+    pub(super) fn note_copy(&mut self, source: TableId, by: ChosenBy) {
+        let before = self.transaction.copied.insert(source, by);
+        self.note(Step::Copy(source, before));
+    }
+
     /// Adds DDL to the transaction.
     pub(super) async fn define_later(&mut self, running: &Running, statements: Arc<[Statement]>) -> Result<()> {
         let mut first = None;
@@ -254,7 +266,9 @@ impl Session {
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);
         }
-        self.check_timed_keys(running, table, (&write, &rows.batches)).await?;
+        self.check_stale_keys(running, table, (&write, &rows.batches)).await?;
+        let stamped = self.stamped_keys(running, table, (&write, &rows.batches)).await?;
+        let stamped = stamped.filter(|_| schema.stored.catalog.tables.contains_key(&id));
         let expectations = match table.key {
             Some(_) => self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?,
             None => None,
@@ -268,7 +282,8 @@ impl Session {
         let (held, mut count) = (self.transaction.bytes(), 0);
         let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
         let held_elsewhere = held - writes.bytes();
-        writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
+        let read = [writes.read, expectations.as_ref().map(|it| it.epoch), stamped.as_ref().map(|it| it.absent_at)];
+        writes.read = read.into_iter().flatten().min();
         writes.expires = writes.expires.into_iter().chain(expectations.as_ref().and_then(|it| it.stored.expires)).min();
         let codec = Codec::rows(&types_of(table));
         for batch in rows.into_batches() {
@@ -276,7 +291,11 @@ impl Session {
             let rows = codec.encode(&batch.columns, batch.len());
             for (at, row) in rows.iter().enumerate() {
                 let key = keys.as_ref().map_or(&[][..], |keys| keys.get(at));
-                let expected = expectations.as_ref().map_or(Expected::Anything, |it| it.of(key));
+                let expected = match &expectations {
+                    _ if stamped.as_ref().is_some_and(|it| it.keys.contains(key)) => Expected::Absent,
+                    Some(expectations) => expectations.of(key),
+                    None => Expected::Anything,
+                };
                 writes.push(Record { is_delete: write.operation == Operation::Delete, expected, key, row });
             }
             count += rows.len() as u64;

@@ -27,6 +27,7 @@ use super::locks::LockGuard;
 use super::now::restamp;
 use super::schema::Schema;
 use super::select::sources;
+use super::stamped::Stamped;
 use super::stored::{duplicate_key, keys_of, would_erase};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
@@ -100,6 +101,19 @@ impl Session {
                     }
                     None => read = read.into_iter().chain([*stored.epochs.start()]).min(),
                 }
+            }
+            if let Some(Stamped { keys, mut absent_at }) =
+                self.stamped_keys(running, table, (&write, &rows.batches)).await?
+            {
+                if first_conflict.is_some() {
+                    let stored = running.stored(version, (write.table, keys.into()), &[], (least, None)).await?;
+                    if !stored.digests.is_empty() {
+                        return Err(duplicate_key(table, "another write has had the very same time")
+                            .hint("Nothing was applied. Run the statement again."));
+                    }
+                    absent_at = *stored.epochs.start();
+                }
+                read = read.into_iter().chain([absent_at]).min();
             }
             let slices: Vec<_> = rows.batches.into_iter().map(|batch| batch.columns).collect();
             let keys = summarize_keys(table, &slices);

@@ -9,6 +9,14 @@ use crate::sessions::{Link, Scene};
 const BEGINS: [&str; 2] = ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"];
 const CLOCK: &str = "CREATE MATERIALIZED VIEW clock AS SELECT 1 AS id, now() AS at; CREATE INDEX ON clock (id)";
 
+/// Returns once the open transaction is so old. It does not use `now()`.
+async fn pass(link: &Link, span: &str) {
+    let then = link.ask(&format!("SELECT statement_timestamp() + INTERVAL '{span}'")).await;
+    while link.ask(&format!("SELECT (statement_timestamp() > '{then}')::int")).await == "0" {
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+}
+
 /// Returns once a query reads an epoch that was sealed after the call.
 async fn pass_an_epoch(link: &Link) {
     link.run("CREATE TABLE IF NOT EXISTS ticks (n INT)").await;
@@ -149,7 +157,56 @@ async fn explicit_now_in_key_replaces_rows() {
         ("SELECT '2001-01-01', now() WHERE now() > '2001-01-01'", ""),
     ] {
         link.run(&format!("ROLLBACK; BEGIN; INSERT INTO t {rows}")).await;
+        pass(&link, if rows.contains("'second'") { "1 s" } else { "1 ms" }).await;
         link.gets(&format!("INSERT INTO t {rows}"), second).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_time_is_followed_through_tables_and_the_client_and_no_other_upsert_is_refused() {
+    let scene = Scene::start(
+        "CREATE TABLE a (id INT PRIMARY KEY, at TIMESTAMP(3), made TIMESTAMPTZ DEFAULT now(),
+             ms BIGINT GENERATED ALWAYS AS (extract(epoch FROM at) * 1000) STORED);
+         CREATE TABLE b (id INT PRIMARY KEY, note TEXT); CREATE TABLE t (k TEXT PRIMARY KEY);
+         INSERT INTO a (id) VALUES (1)",
+    )
+    .await;
+    let link = scene.administrator().await;
+    for (before, rows, second) in [
+        ("UPDATE a SET at = now()", "SELECT at::text FROM a", "23505"),
+        ("UPDATE a SET at = now()", "SELECT md5(ms::text) FROM a", "23505"),
+        ("UPDATE a SET at = now()", "SELECT first_value(at::text) OVER () FROM a", "23505"),
+        ("INSERT INTO a (id, at, made) VALUES (1, NULL, DEFAULT)", "SELECT made::text FROM a", "23505"),
+        ("UPDATE a SET at = now(); INSERT INTO b SELECT id, at::text FROM a", "SELECT note FROM b", "23505"),
+        ("UPDATE a SET at = now(); SELECT ms FROM a WHERE id = 1", "VALUES ('run 1799999999000')", "23505"),
+        ("SELECT now()", "VALUES ('order 1234567')", ""),
+        ("SELECT id FROM a WHERE made < now()", "VALUES ('run 1799999999000')", ""),
+        ("UPDATE a SET at = now()", "VALUES ('run 1799999999000')", ""),
+        ("UPDATE a SET at = now()", "SELECT id::text FROM a", ""),
+        ("UPDATE a SET at = date_trunc('year', now())", "SELECT at::text FROM a", ""),
+    ] {
+        link.run(&format!("ROLLBACK; BEGIN; {before}; INSERT INTO t {rows}")).await;
+        pass(&link, "2 ms").await;
+        link.run(before).await;
+        link.gets(&format!("INSERT INTO t {rows}"), second).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_copy_by_now_forbids_a_delete_by_a_view_until_it_is_undone() {
+    let scene = Scene::start(
+        "CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ); CREATE TABLE done (id INT PRIMARY KEY, n BIGINT);
+         CREATE MATERIALIZED VIEW ripe AS SELECT * FROM jobs WHERE due <= now()",
+    )
+    .await;
+    let (link, delete) = (scene.administrator().await, "DELETE FROM jobs WHERE id IN (SELECT id FROM ripe)");
+    for copy in [
+        "INSERT INTO done SELECT 1, count(*) FILTER (WHERE due <= now()) FROM jobs",
+        "INSERT INTO done SELECT id, CASE WHEN due <= now() THEN 1 END FROM jobs",
+        "UPDATE done SET n = 1 FROM jobs WHERE jobs.id = done.id AND due <= now()",
+    ] {
+        link.gets(&format!("ROLLBACK; BEGIN; SAVEPOINT s; {copy}; {delete}"), "55000").await;
+        link.gets(&format!("ROLLBACK TO s; {delete}"), "").await;
     }
 }
 
@@ -205,10 +262,11 @@ async fn two_gateways_give_out_one_microsecond() {
     let (one, other) = (scene.administrator().await, scene.administrator().await);
     for value in ["DEFAULT", "now()"] {
         let insert = format!("INSERT INTO t VALUES ({value}, 1)");
-        for (before, after, refusal) in [("", &insert[..], "23505"), (&insert, "COMMIT", "40001")] {
+        for (before, after) in [("", &insert[..]), (&insert, "")] {
             let time = one.ask(&format!("ROLLBACK; BEGIN; SELECT now(); {before}")).await;
             other.run(&format!("INSERT INTO t VALUES ('{time}', 2)")).await;
-            one.gets(after, refusal).await;
+            one.gets(&format!("{after}; COMMIT"), "40001").await;
+            other.gets(&format!("SELECT n FROM t WHERE at = '{time}'"), "2").await;
         }
     }
 }
