@@ -36,7 +36,7 @@ impl Session {
         let table = &before.catalog().tables[&old];
         let leaf = |op| Plan { op, inputs: Vec::new(), types: types_of(table) };
         let select = Select { plan: leaf(Op::Table(old)), columns: table.columns.clone(), order: Vec::new() };
-        self.check_readable(before, &select.plan).await?;
+        self.check_readable(before, &select.plan, &[]).await?;
         self.sync().await?;
         let mut rows = self.query(running, before, select, self.min_epoch).await?;
         let (mut batches, mut memory) = (Vec::new(), running.claim());

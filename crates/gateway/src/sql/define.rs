@@ -89,14 +89,14 @@ impl Planned {
 
 impl Gateway {
     /// Applies all of the statements or none, together with the writes of their transaction unless they change nothing.
-    /// Returns the first epoch at which what they made can be used.
+    /// Returns the first epoch at which what they made can be used, and whether they have done anything.
     pub(super) async fn define(
         &self,
         running: &Running,
         statements: Arc<[Statement]>,
         scope: Option<Arc<Scope>>,
         mut commit: Option<&mut Commit>,
-    ) -> Result<Epoch> {
+    ) -> Result<(Epoch, bool)> {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
             // It brings its views back to their pool's first team.
@@ -185,8 +185,9 @@ impl Gateway {
                 .await
                 .map(|built| built.map_or(epoch, |built| built.max(epoch)))
         };
+        let has_acted = defined.has_changed || !defined.to_resume.is_empty();
         // A refusal would say that none of the statements has taken effect.
-        settle.await.map_err(|error| {
+        settle.await.map(|epoch| (epoch, has_acted)).map_err(|error| {
             // Sending a swap of schemas again would undo it.
             if is_alone
                 && !builds

@@ -333,10 +333,10 @@ impl Session {
         self.is_in_doubt = true;
         let defined = gateway.define(running, statements, scope, commit).await;
         self.is_in_doubt = false;
-        self.follow(defined?);
+        let (epoch, has_acted) = defined?;
+        self.follow(epoch);
+        self.changes += u64::from(has_acted);
         let versions = before.zip(version().await);
-        self.changes +=
-            u64::from(versions.as_ref().is_none_or(|(old, new)| old.catalog.version != new.catalog.version));
         self.notices.extend(versions.iter().flat_map(|(old, new)| define::row_security_notices(&old.catalog, new)));
         Ok(())
     }
@@ -382,7 +382,7 @@ impl Session {
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             // A materialized view that the transaction has made is not bound again, and may read any time.
             self.check_history(schema, plan, latest_past <= own_time && self.transaction.ddl.is_none())?;
-            self.check_readable(schema, plan).await?;
+            self.check_readable(schema, plan, &named).await?;
             self.check_plain_views(schema, named)?;
         }
         let rows = match command {

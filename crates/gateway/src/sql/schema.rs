@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Op, Plan, Relation};
+use freshet_plan::{Catalog, GivenUp, Op, Plan, Relation};
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
-use freshet_sql::{Defined, Statement};
+use freshet_sql::{Defined, Statement, abandon_swap};
 
 use super::Running;
 use super::commit::conflict;
@@ -32,6 +32,16 @@ struct OwnCatalog {
     predecessors: BTreeMap<ViewId, ViewId>,
 }
 
+impl OwnCatalog {
+    /// What other requests have only staged is not there for a transaction. Its commit waits for them if it must.
+    fn new(mut catalog: Catalog) -> OwnCatalog {
+        while let Some(request) = catalog.pending.last().map(|it| it.version) {
+            abandon_swap(&mut catalog, request, GivenUp::Request(String::new()));
+        }
+        OwnCatalog { catalog, predecessors: BTreeMap::new() }
+    }
+}
+
 impl From<Arc<Version>> for Schema {
     fn from(stored: Arc<Version>) -> Schema {
         Schema { stored, own: None }
@@ -49,9 +59,10 @@ impl Schema {
 
     /// Whether the transaction has dropped or truncated this stored table, or has dropped one of its columns.
     pub fn discards(&self, id: TableId) -> bool {
-        self.catalog().tables.get(&id).is_none_or(|table| {
-            self.stored.catalog.tables[&id].live_columns().any(|(at, _)| table.columns[at].name.is_empty())
-        })
+        !self.stored.catalog.is_staged(Relation::Table(id))
+            && self.catalog().tables.get(&id).is_none_or(|table| {
+                self.stored.catalog.tables[&id].live_columns().any(|(at, _)| table.columns[at].name.is_empty())
+            })
     }
 
     /// Fails if the plan reads something that the transaction's DDL leaves to a copy, which begins only with the commit.
@@ -139,7 +150,7 @@ impl Ddl {
             let (base, runs) = (self.base.clone(), self.runs.clone());
             let again = move || {
                 let catalog = Catalog { version: base.catalog.version.next(), ..base.catalog.clone() };
-                define(&base.catalog, OwnCatalog { catalog, predecessors: BTreeMap::new() }, &runs)
+                define(&base.catalog, OwnCatalog::new(catalog), &runs)
             };
             self.catalog = Some(running.compute(again).await?);
         }
@@ -167,7 +178,7 @@ impl Scope {
         if draft.version == self.base.next() {
             return Ok(());
         }
-        let after = define(draft, OwnCatalog { catalog: draft.clone(), predecessors: BTreeMap::new() }, &self.runs)?;
+        let after = define(draft, OwnCatalog::new(draft.clone()), &self.runs)?;
         let Some((_, name)) = affected(draft, &after.catalog).find(|(it, _)| !self.affected.contains(it)) else {
             return Ok(());
         };
@@ -178,9 +189,14 @@ impl Scope {
 /// The tables that are gone or altered, and the views that are gone or renamed, each with its old name. A view is given
 /// by its origin, which a replan keeps.
 fn affected<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = (Relation, &'a String)> {
-    let tables = before.tables.iter().filter(|(id, table)| after.tables.get(id) != Some(table));
+    let tables = before
+        .tables
+        .iter()
+        .filter(|(id, table)| !before.is_staged(Relation::Table(**id)) && after.tables.get(id) != Some(table));
     let views = before.views.iter().filter(|(id, view)| {
-        !view.definition.is_automatic && after.views.get(id).is_none_or(|it| it.name != view.name)
+        !view.definition.is_automatic
+            && !before.is_staged(Relation::View(**id))
+            && after.views.get(id).is_none_or(|it| it.name != view.name)
     });
     let views = views.map(|(id, view)| (Relation::View(before.origin(*id)), &view.name));
     tables.map(|(id, table)| (Relation::Table(*id), &table.name)).chain(views)

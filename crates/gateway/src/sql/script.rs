@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use freshet_delivery::Route;
+use freshet_protocol::TableId;
 use freshet_protocol::results::Source;
 use freshet_sql::{Command, Control, Directive, Statement};
 use tokio::time::Instant;
@@ -89,8 +90,15 @@ impl Session {
             return true;
         }
         let resumes = self.transaction.ddl.iter().flat_map(|ddl| ddl.statements()).any(Statement::resumes);
+        let has_other_lifetimes = |id: &TableId| {
+            let both = schema.stored.catalog.tables.get(id).zip(catalog.tables.get(id));
+            both.is_some_and(|(old, new)| {
+                (&old.expiry, &old.watermark, old.retention, &old.history)
+                    != (&new.expiry, &new.watermark, new.retention, &new.history)
+            })
+        };
         sources(&select.plan).into_iter().any(|(source, _)| match source {
-            _ if resumes => true,
+            _ if resumes || tables_behind(catalog, [source.into()].into_iter()).iter().any(has_other_lifetimes) => true,
             Source::View(id) => {
                 let behind = tables_behind(catalog, [source.into()].into_iter());
                 !schema.is_stored(id) || behind.iter().any(|table| written.contains_key(table))

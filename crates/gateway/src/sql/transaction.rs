@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::Array;
-use freshet_plan::{Catalog, Plan, Relation, Table};
+use freshet_plan::{Catalog, Plan, Relation, Table, View};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp};
@@ -16,7 +16,7 @@ use freshet_rows::{Batch, Codec};
 use freshet_sql::{Control, Statement, Write};
 
 use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites, unexpired};
-use super::commit::altered;
+use super::commit::{altered, conflict};
 use super::schema::{Ddl, Schema};
 use super::select::sources;
 use super::stamped::Stale;
@@ -237,10 +237,36 @@ impl Session {
                 first.insert(Ddl::new(base))
             }
         };
+        let before = ddl.schema(running).await?;
+        let expiring =
+            |id: &TableId| Some((*id, before.catalog().tables.get(id).filter(|it| it.expiry.is_some())?.clone()));
+        let expiring = Vec::from_iter(self.transaction.tables.keys().filter_map(expiring));
+        drop(before);
         ddl.push(running, statements).await?;
+        let after = ddl.schema(running).await?;
         self.transaction.ddl = self.transaction.ddl.take().or(first);
         self.note(Step::Ddl);
+        for (id, table) in expiring {
+            if after.catalog().tables.get(&id).is_some_and(|it| it.expiry != table.expiry) {
+                self.check_none_has_expired(running, id, table).await?;
+            }
+        }
         Ok(())
+    }
+
+    /// No statement sees a row of the transaction's that has expired, but under another expiry its commit would bring it back.
+    async fn check_none_has_expired(&self, running: &Running, id: TableId, table: Table) -> Result<()> {
+        let (own, now) = (self.transaction.tables[&id].clone(), self.present());
+        let check = move || {
+            let types = types_of(&table);
+            if own.batches(Operation::Insert, &types).all(|it| it.len() == unexpired(&table, it, now).len()) {
+                return Ok(());
+            }
+            let message = format!("the transaction has written rows of \"{}\" that have expired", table.name);
+            let error = freshet_sql::Error::new(freshet_sql::Condition::NOT_IN_PREREQUISITE_STATE, message);
+            Err(Error::from(error).hint("Change the expiry before those writes, or after COMMIT."))
+        };
+        running.compute(check).await
     }
 
     /// Adds a write to the transaction, and returns how many rows it has. `given` is as for [`Session::write`].
@@ -322,13 +348,23 @@ impl Session {
         Ok(())
     }
 
-    /// A transaction with DDL stays with the catalog that it began from. This fails if a table that the plan reads is no
-    /// longer as that has it, since its newer rows could then not be read.
-    pub(super) async fn check_readable(&self, schema: &Schema, plan: &Plan) -> Result<()> {
+    /// A transaction with DDL stays with the catalog that it began from. This fails if a table that the plan reads, or
+    /// a plain view behind the relations that its statement has `named`, is no longer as that has it.
+    pub(super) async fn check_readable(&self, schema: &Schema, plan: &Plan, named: &[Relation]) -> Result<()> {
         if self.transaction.ddl.is_none() {
             return Ok(());
         }
         let now = self.gateway.delivery.catalogs().confirmed().await?;
+        for relation in schema.catalog().relations_behind(named.iter().copied()) {
+            let Relation::View(id) = relation else { continue };
+            let Some(then) = schema.stored.catalog.views.get(&id).filter(|it| it.materialized.is_none()) else {
+                continue;
+            };
+            let is_same = |it: &View| (&it.sql, &it.definition.time_zone) == (&then.sql, &then.definition.time_zone);
+            if !matches!(now.catalog.find(&then.name), Some(Relation::View(id)) if is_same(&now.catalog.views[&id])) {
+                return Err(conflict(&format!("others have replaced, renamed or dropped \"{}\"", then.name)));
+            }
+        }
         sources(plan).into_iter().try_for_each(|(source, _)| match source {
             Source::Table(id) | Source::Late(id) => check_unaltered(id, &schema.stored.catalog, &now.catalog),
             Source::View(_) => Ok(()),

@@ -160,6 +160,14 @@ impl<'a> Binder<'a> {
             let is_key = columns.len() == key.len() && key.iter().all(is_named);
             Condition::INVALID_COLUMN_REFERENCE.unless(is_key, "ON CONFLICT must name the table's primary key")?;
         }
+        // A primary key's own name is not stored.
+        if let Some(ConflictTarget::OnConstraint(name)) = &conflict.conflict_target
+            && let Some(name) = name.0.last().and_then(|part| part.as_ident()).map(identifier)
+        {
+            let is_other =
+                table.constraints.checks.contains_key(&name) || table.constraints.unenforced.contains_key(&name);
+            Condition::INVALID_COLUMN_REFERENCE.unless(!is_other, "ON CONFLICT must name the table's primary key")?;
+        }
         let does_nothing = matches!(conflict.action, OnConflictAction::DoNothing);
         if key.is_empty() {
             let message = format_args!("\"{}\" has no primary key for ON CONFLICT to go by", table.name);
@@ -219,9 +227,12 @@ impl<'a> Binder<'a> {
         row: &mut [Expr],
         excluded: &[crate::rel::Var],
     ) -> Result<()> {
+        let mut assigned = std::collections::BTreeSet::new();
         for ast::Assignment { target, value } in assignments {
             let AssignmentTarget::ColumnName(name) = target else { return Err(Error::unsupported("assigning a row")) };
             let at = positions(table, [name].into_iter())?[0];
+            let message = format_args!("multiple assignments to same column \"{}\"", table.columns[at].name);
+            Condition::SYNTAX.unless(assigned.insert(at), message)?;
             if table.key.iter().flatten().any(|key| *key == at) {
                 let is_same = |value: Expr| value == row[at] || excluded.get(at).is_some_and(|it| it.expr() == value);
                 if !is_default(value) && is_same(self.expr(value)?) {

@@ -82,7 +82,7 @@ impl Definer<'_> {
             }
             GrantTarget::AllInSchemas(schemas) => {
                 for schema in schemas {
-                    relations.extend(self.members(schema)?);
+                    relations.extend(self.members(schema)?.into_iter().filter(|it| !self.catalog.is_staged(*it)));
                 }
             }
             // Every token may use every schema.

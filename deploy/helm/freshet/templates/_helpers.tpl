@@ -39,7 +39,7 @@ topologySpreadConstraints:
 {{/* It ends in the list `env`, so that more can follow. */}}
 {{- define "freshet.container" -}}
 name: freshet
-image: {{ .root.Values.image.repository }}:{{ .root.Values.image.tag | default .root.Chart.AppVersion }}
+image: {{ .root.Values.image.repository }}:{{ .root.Values.image.tag | default .root.Chart.AppVersion | include "freshet.text" }}
 securityContext:
   readOnlyRootFilesystem: true
   allowPrivilegeEscalation: false
