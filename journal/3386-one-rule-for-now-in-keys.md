@@ -12,11 +12,18 @@
 - Give each statement its own `now()` again. That brings back the losses of journal 3950.
 - Ask whether the key could have been another with a moving time. We chose this.
 
-**Fix.** An expression of the time alone is evaluated at `now()` and at the present, so no list of functions is needed. A value that differs is followed through the plan, through defaults and generated columns, and through the columns of the tables that the transaction has written. The client is the one place where it can't be followed. There every key counts that has a time or ten digits. A client that makes a shorter key from `now()`, such as the second of the day, still replaces its row, as with any other equal key.
+**Fix.** An expression of the time alone is evaluated at `now()`, at the present and at both ends of its quarter of an hour, so no list of functions is needed. A value that differs is followed through the plan, through defaults and generated columns, and through the columns of the tables that the transaction has written. The client is the one place where it can't be followed. There every key counts that has a time or ten digits. A client that makes a shorter key from `now()`, such as the second of the day, still replaces its row, as with any other equal key.
 
 A stamped key now counts as found absent in an epoch before its time, which needs no read. The commit's usual check does the rest.
 
 Copies by `now()` are now steps of the transaction, so `ROLLBACK TO` undoes them. Any truth value of the time counts as a choice, which covers `FILTER`, `CASE` and `UPDATE .. FROM`.
 
 **Tests.** The eight cases, `a_stale_time_is_followed_through_tables_and_the_client_and_no_other_upsert_is_refused` and `every_kind_of_copy_by_now_forbids_a_delete_by_a_view_until_it_is_undone`.
-Two tests changed. `explicit_now_in_key_replaces_rows` now lets the second pass, since two inserts within one second replace each other as they did at f4be3051. `two_gateways_give_out_one_microsecond` gets its refusal at `COMMIT`, and also checks that the first row stays.
+`two_gateways_give_out_one_microsecond` gets its refusal at `COMMIT`, and also checks that the first row stays.
+
+**What an independent test of the first version found.** Its eight cases are in stale_times.py.
+
+- With only `now()` and the present, three inserts within one second into a `timestamptz(0)` key replaced each other. That is what f4be3051 did, but the old guard refused it, and whether it is refused should not depend on luck. So the quarter's ends were added.
+- `ADD PRIMARY KEY` makes a new table, which the marks did not follow. The end of a series was not followed either.
+- A default counted as used even where the statement gave the column, which refused sound upserts by a UUID. The binder now says which defaults it has used.
+- A copy by `now()` hid an earlier one through a view. Both are kept now, unless the copy also goes by `now()` and the view only gains rows with time. A cut-off that was first stored, and an upsert that marks rows, were never checked at all.

@@ -9,3 +9,5 @@
 **Fix.** One template writes numbers in full, for both maps of variables, the sizes of memory and cache, and the time to drain. It costs nothing.
 
 **Test.** `deployment::chart_renders_million_as_float`.
+
+A later independent test found the same in an image's tag such as 20270109. The test now has one.

@@ -80,8 +80,9 @@ def end_of_expiry_revives_own_row():
     """A row that is written past its time escapes its transaction's `DELETE`, and appears if that also ends the expiry."""
     with Cluster(workers=1) as c:
         c.run("CREATE TABLE t (id INT PRIMARY KEY, till TIMESTAMPTZ) WITH (ttl_expiration_expression = 'till')")
-        c.run(f"""INSERT INTO t VALUES (1, '2020-01-01'); DELETE FROM t; {"COMMIT;" if CONTROL else ""}
+        status, reply = c.sql(f"""INSERT INTO t VALUES (1, '2020-01-01'); DELETE FROM t; {"COMMIT;" if CONTROL else ""}
             ALTER TABLE t SET (ttl_expiration_expression = NULL)""")
+        assert status == 200 or "have expired" in reply["error"]["message"], reply
         rows = c.run("SELECT * FROM t")
         return rows, f"after DELETE FROM t, the rows are {rows}"
 

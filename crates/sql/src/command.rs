@@ -44,7 +44,9 @@ pub struct Write {
     pub random: Vec<usize>,
     /// The columns of the key that a plain `INSERT` leaves to a default of the time, in any of its rows.
     pub stamped: Vec<usize>,
-    /// What those defaults read as `now()`.
+    /// All columns that it may leave to their defaults.
+    pub defaulted: Vec<usize>,
+    /// What the defaults read as `now()`.
     pub now: Timestamp,
 }
 

@@ -57,7 +57,8 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         };
         let plan = optimize(context, rel, row)?.plan;
         let now = context.environment.map(|session| session.now).unwrap_or_default();
-        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random, stamped, now }))
+        let defaulted = context.environment.iter().flat_map(|session| session.defaulted.take()).collect();
+        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random, stamped, defaulted, now }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))

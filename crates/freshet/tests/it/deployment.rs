@@ -24,7 +24,7 @@ fn helm_coordinator_keeps_no_note() {
 #[test]
 fn chart_renders_million_as_float() {
     let values = tempfile::NamedTempFile::new().unwrap();
-    let text = "{store: 's3://b/p', tokenSecret: t, environment: {A: 25000000, B: 0.5, C: true, D: 1e3x},
+    let text = "{store: 's3://b/p', tokenSecret: t, image: {tag: 20270109}, environment: {A: 25000000, B: 0.5, C: true, D: 1e3x},
         gateways: {memory: 4294967296, environment: {E: 1000000}}, workers: {memory: 8000000000, cache: {size: 9000000000}}}";
     std::fs::write(&values, text).unwrap();
     let mut helm = Command::new("helm");
@@ -32,5 +32,6 @@ fn chart_renders_million_as_float() {
     let rendered = succeeds(&mut helm);
     let variables = ["25000000", "0.5", "true", "1e3x", "1000000"].map(|value| format!("value: {value:?}"));
     let flags = ["--memory=4294967296", "--memory=8000000000", "--cache-size=9000000000"].map(String::from);
+    assert!(rendered.contains("image: freshet:20270109\n"));
     variables.iter().chain(&flags).for_each(|wanted| assert!(rendered.contains(wanted), "{wanted}"));
 }

@@ -80,6 +80,7 @@ impl Session {
             omitted: omitted.map(|(at, _)| at).collect(),
             random: Vec::new(),
             stamped: table.stamped_key_columns().filter(|at| !columns.contains(&table.columns[*at])).collect(),
+            defaulted: (0..table.columns.len()).filter(|at| !columns.contains(&table.columns[*at])).collect(),
             now,
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;

@@ -447,6 +447,7 @@ fn in_session<T>(
     let evaluate =
         |plan: &Plan| Ok(OneShot::new(plan, Timestamp(0)).finish()?.iter().flat_map(Batch::to_values).collect());
     let environment = Environment {
+        defaulted: Default::default(),
         settings: settings.into(),
         may_read: &|name| grant.may_read(name).is_ok(),
         may_write: &|name| grant.may_ingest(name).is_ok(),

@@ -110,9 +110,9 @@ impl Session {
     }
 }
 
-/// Whether the plan's values may tell this `now()` from that of a minute before.
+/// Whether the plan's values may tell this `now()` from others near it.
 fn tells_moment(plan: &Plan, now: Timestamp) -> bool {
-    let times = Flow::between([Timestamp(now.0 - 60_000_000), now]);
+    let times = Flow::around(now, now);
     reads_now(plan) && Uses::of(plan, &times, &Columns::new()).columns.iter().any(Flow::moves)
 }
 

@@ -1,7 +1,7 @@
 //! Keeps an `INSERT` whose key has `now()` from replacing a row that it was meant to stand beside.
 //!
 //! **Within a transaction**, `now()` stands still. A value is *stale* if a statement computes it from a `now()` that an
-//! earlier one has used, and the present time would give another. Where a stale value may have reached a table's key,
+//! earlier one has used, and a time near it would give another. Where a stale value may have reached a table's key,
 //! directly, through other tables or through the client, only `ON CONFLICT` replaces the transaction's own rows.
 //!
 //! **Between transactions**, two gateways may give out one microsecond. No epoch before that time can have a row that was
@@ -15,7 +15,7 @@ use freshet_rows::{Batch, value_at};
 use freshet_sql::{RepeatedKeys, Write};
 
 use super::stored::{KeySet, duplicate_key};
-use super::time_uses::{Columns, Flow, Uses};
+use super::time_uses::{Columns, Flow, QUARTER, Uses, follow};
 use super::{Running, Session};
 use crate::Result;
 use crate::ingest::encode_keys;
@@ -23,8 +23,7 @@ use crate::rest::reads_now;
 
 /// The seconds since 1970 have so many digits, and no usual spelling of a moment has fewer.
 const MOMENT_DIGITS_MIN: usize = 10;
-/// In microseconds. Today every zone's offset is a multiple of the first, and less than the second.
-const OFFSET_STEP: i64 = 15 * 60 * 1_000_000;
+/// Of any zone, in microseconds.
 const OFFSET_MAX: u64 = 16 * 3600 * 1_000_000;
 
 /// Where a transaction's stale values may be. `ROLLBACK TO` leaves it, since the client keeps what it has read.
@@ -34,6 +33,12 @@ pub(super) struct Stale {
     stored: Columns,
     in_keys: BTreeSet<TableId>,
     is_with_client: bool,
+}
+
+impl Stale {
+    pub fn follow(&mut self, old: TableId, new: TableId) {
+        follow(&mut self.stored, old, new);
+    }
 }
 
 /// Keys of a write that have the very microsecond of its time.
@@ -48,7 +53,7 @@ impl Session {
     async fn staleness(&mut self, uses_now: bool) -> Result<Flow> {
         let is_reused = uses_now && std::mem::replace(&mut self.transaction.stale.has_used_now, true);
         match self.transaction.now.filter(|_| is_reused) {
-            Some(now) => Ok(Flow::between([now, self.gateway.stamp().await?])),
+            Some(now) => Ok(Flow::around(now, self.gateway.stamp().await?)),
             None => Ok(Flow::Same),
         }
     }
@@ -65,7 +70,7 @@ impl Session {
 
     async fn note_stored(&mut self, table: &Table, write: &Write) -> Result<()> {
         let defaults = || table.constraints.defaults.iter().filter(|(_, it)| it.reads(Formula::NOW));
-        let defaults = || defaults().filter(|(_, it)| !it.reads_statement_time());
+        let defaults = || defaults().filter(|(at, it)| write.defaulted.contains(at) && !it.reads_statement_time());
         let now = self.staleness(reads_now(&write.plan) || defaults().next().is_some()).await?;
         let stale = &mut self.transaction.stale;
         let mut columns = Uses::of(&write.plan, &now, &stale.stored).columns;
@@ -85,24 +90,27 @@ impl Session {
     }
 
     /// Notes what a write of a transaction stores. It fails, as PostgreSQL does, if that would replace an earlier row of
-    /// the transaction by a key that may be stale.
+    /// the transaction by a key that is `stamped` or may be stale.
     pub(super) async fn check_stale_keys(
         &mut self,
         running: &Running,
         table: &Table,
         (write, batches): (&Write, &[Batch]),
+        stamped: Option<&Stamped>,
     ) -> Result<()> {
         self.note_stored(table, write).await?;
         let stale = &self.transaction.stale;
-        let is_in_key = stale.in_keys.contains(&write.table);
-        let is_suspect = is_plain_insert(running, write) && (is_in_key || stale.is_with_client);
+        let (is_in_key, is_with_client) = (stale.in_keys.contains(&write.table), stale.is_with_client);
+        let is_suspect = is_plain_insert(running, write) && (is_in_key || is_with_client || stamped.is_some());
         let Some(own) = self.transaction.tables.get(&write.table).filter(|_| is_suspect).cloned() else {
             return Ok(());
         };
-        let (of_table, batches) = (table.clone(), batches.to_vec());
+        let (of_table, batches, stamped) = (table.clone(), batches.to_vec(), stamped.map(|it| it.keys.clone()));
         let replaces = move || {
-            let suspects = keys_with(&of_table, &batches, |_, ty, value| is_in_key || could_be_moment(ty, value));
-            Ok(suspects.iter().any(|key| own.has_row(key)))
+            let suspects = keys_with(&of_table, &batches, |_, ty, value| {
+                is_in_key || is_with_client && could_be_moment(ty, value)
+            });
+            Ok(suspects.iter().chain(stamped.iter().flatten()).any(|key| own.has_row(key)))
         };
         if !running.compute(replaces).await? {
             return Ok(());
@@ -153,7 +161,7 @@ fn keys_with(table: &Table, batches: &[Batch], test: impl Fn(usize, Type, &Value
 /// A client may send a time back as a number or within a text.
 fn could_be_moment(ty: Type, value: &Value) -> bool {
     let digits = || freshet_scalar::print(value, ty).bytes().filter(u8::is_ascii_digit).count();
-    matches!(ty, Type::Time | Type::Interval) || digits() >= MOMENT_DIGITS_MIN
+    matches!(ty, Type::Time | Type::Interval) || ty != Type::Uuid && digits() >= MOMENT_DIGITS_MIN
 }
 
 /// Whether the value is a time from `first` to `last`, on the clocks of any zone if it is a local one.
@@ -161,7 +169,7 @@ fn is_between(ty: Type, value: &Value, [first, last]: [Timestamp; 2]) -> bool {
     match (ty, value) {
         (Type::TimestampTz, Value::Int(time)) => (first.0..=last.0).contains(time),
         (Type::Timestamp, Value::Int(time)) => {
-            time.abs_diff(first.0) < OFFSET_MAX && (time - first.0).rem_euclid(OFFSET_STEP) <= last.0 - first.0
+            time.abs_diff(first.0) < OFFSET_MAX && (time - first.0).rem_euclid(QUARTER) <= last.0 - first.0
         }
         _ => false,
     }

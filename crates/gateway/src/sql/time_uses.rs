@@ -2,22 +2,30 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Expr, ExprKind, Op, Plan, Type, Value};
+use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Plan, Type, Value};
 use freshet_protocol::{TableId, Timestamp};
 use freshet_scalar::{can_run_away, constant};
 
-/// Whether a value would be another if `now()` were the second of two times, and not the first.
+use crate::rest::reads_now;
+
+/// In microseconds. Today every zone's offset is a multiple of it.
+pub(super) const QUARTER: i64 = 15 * 60 * 1_000_000;
+
+/// Whether a value depends on which of several times `now()` is.
 #[derive(Clone, PartialEq)]
 pub(super) enum Flow {
     Same,
     /// It is computed from the time alone, and has these values.
-    Differs([Value; 2]),
+    Differs(Vec<Value>),
     MayDiffer,
 }
 
 impl Flow {
-    pub fn between(times: [Timestamp; 2]) -> Flow {
-        Flow::Differs(times.map(|time| Value::Int(time.0)))
+    /// `now()` as this time, as the `other`, and as either end of its quarter of an hour. So only a value that is rounded to
+    /// at least that much, and is therefore meant to be shared, can stay the same.
+    pub fn around(now: Timestamp, other: Timestamp) -> Flow {
+        let start = now.0 - now.0.rem_euclid(QUARTER);
+        Flow::Differs([now.0, other.0, start, start + QUARTER - 1].map(Value::Int).into())
     }
 
     pub fn moves(&self) -> bool {
@@ -44,9 +52,11 @@ impl Flow {
                 Expr::call(function.clone(), args.iter().zip(&flows).map(known).collect::<Option<_>>()?, expr.ty);
             if can_run_away(expr, &|_| true) { None } else { constant(&call).ok() }
         };
-        match value_at(0).zip(value_at(1)) {
-            Some((first, second)) if first == second => Flow::Same,
-            Some(values) => Flow::Differs(values.into()),
+        let times =
+            flows.iter().find_map(|flow| if let Flow::Differs(values) = flow { Some(values.len()) } else { None });
+        match times.and_then(|times| (0..times).map(value_at).collect::<Option<Vec<_>>>()) {
+            Some(values) if values.iter().all(|value| *value == values[0]) => Flow::Same,
+            Some(values) => Flow::Differs(values),
             None => Flow::MayDiffer,
         }
     }
@@ -58,6 +68,11 @@ impl Flow {
 
 /// Columns of tables, by their positions.
 pub(super) type Columns = BTreeSet<(TableId, usize)>;
+
+/// For a table that has taken over the rows of an `old` one.
+pub(super) fn follow(columns: &mut Columns, old: TableId, new: TableId) {
+    columns.extend(Vec::from_iter(columns.iter().filter(|(table, _)| *table == old).map(|(_, at)| (new, *at))));
+}
 
 /// What a plan does with the time.
 pub(super) struct Uses {
@@ -105,7 +120,7 @@ fn exprs_of(op: &Op) -> Vec<Expr> {
     match op {
         Op::Filter(expr) | Op::Unnest(expr) => vec![expr.clone()],
         Op::Project(exprs) => exprs.clone(),
-        Op::Series { start, step, .. } => vec![start.clone(), step.clone()],
+        Op::Series { start, stop, step } => vec![start.clone(), stop.clone(), step.clone()],
         Op::Aggregate(aggregate) => aggregate.exprs().cloned().collect(),
         Op::Window(window) => window.clone().exprs_mut().into_iter().map(|expr| expr.clone()).collect(),
         _ => Vec::new(),
@@ -119,4 +134,44 @@ fn tests_time(expr: &Expr, columns: &[Flow]) -> bool {
         ExprKind::Call(_, args) => args.iter().any(|arg| tests_time(arg, columns)),
         _ => false,
     }
+}
+
+/// Whether the plan loses no row as time passes, since it only asks for stored times to have come.
+pub(super) fn only_gains(plan: &Plan) -> bool {
+    if !reads_now(plan) {
+        return true;
+    }
+    let flows = |input| Uses::of(input, &Flow::MayDiffer, &Columns::new()).columns;
+    let given = Vec::from_iter(plan.inputs.iter().flat_map(flows));
+    let moves = |expr: &Expr| Flow::of(expr, &given).moves();
+    // The time itself, converted or shifted by a constant.
+    fn rises(expr: &Expr) -> bool {
+        let ExprKind::Call(_, args) = &expr.kind else { return expr.as_column().is_some() };
+        let mut others = args.iter().filter(|arg| !matches!(arg.kind, ExprKind::Literal(_)));
+        matches!(expr.ty, Type::TimestampTz | Type::Timestamp | Type::Date)
+            && others.next().is_some_and(rises)
+            && others.next().is_none()
+    }
+    let stays_true = |condition: &Expr| match &condition.kind {
+        ExprKind::Call(Function::Compare(Comparison::Lt | Comparison::LtEq), args) if moves(&args[1]) => {
+            !moves(&args[0]) && rises(&args[1])
+        }
+        ExprKind::Call(Function::Compare(Comparison::Gt | Comparison::GtEq), args) if moves(&args[0]) => {
+            !moves(&args[1]) && rises(&args[0])
+        }
+        _ => !moves(condition),
+    };
+    let keeps_rows = match &plan.op {
+        Op::Now | Op::Union => true,
+        Op::Project(exprs) => exprs.iter().all(|expr| !moves(expr) || rises(expr)),
+        Op::Filter(condition) => condition.conjuncts().into_iter().all(stays_true),
+        Op::Join(join) => {
+            let right = flows(&plan.inputs[1]);
+            matches!(join.kind, JoinKind::Inner | JoinKind::Semi)
+                && join.keys.iter().all(|key| !moves(&key.left) && !Flow::of(&key.right, &right).moves())
+                && join.condition.iter().flat_map(Expr::conjuncts).all(stays_true)
+        }
+        _ => false,
+    };
+    keeps_rows && plan.inputs.iter().all(only_gains)
 }

@@ -41,6 +41,8 @@ pub(super) struct Transaction {
     /// See [`super::now`].
     pub now: Option<Timestamp>,
     pub copied: BTreeMap<TableId, ChosenBy>,
+    /// The columns in which it has stored something of `now()`.
+    pub timed: super::time_uses::Columns,
     pub stale: Stale,
     /// The epoch that its queries are to read, while that has the newest catalog and the workers keep it.
     pub pinned: Option<freshet_protocol::gateway::Sealed>,
@@ -288,12 +290,12 @@ impl Session {
         for source in tables_behind(&schema.stored.catalog, relations_read(&write)) {
             self.note_source(schema, source, rows.epoch);
         }
-        self.check_copied_in_time(running, schema, &write, rows.epoch)?;
+        self.check_copied_in_time(schema, &write, rows.epoch)?;
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);
         }
-        self.check_stale_keys(running, table, (&write, &rows.batches)).await?;
         let stamped = self.stamped_keys(running, table, (&write, &rows.batches)).await?;
+        self.check_stale_keys(running, table, (&write, &rows.batches), stamped.as_ref()).await?;
         let stamped = stamped.filter(|_| schema.stored.catalog.tables.contains_key(&id));
         let expectations = match table.key {
             Some(_) => self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?,

@@ -9,14 +9,6 @@ use crate::sessions::{Link, Scene};
 const BEGINS: [&str; 2] = ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"];
 const CLOCK: &str = "CREATE MATERIALIZED VIEW clock AS SELECT 1 AS id, now() AS at; CREATE INDEX ON clock (id)";
 
-/// Returns once the open transaction is so old. It does not use `now()`.
-async fn pass(link: &Link, span: &str) {
-    let then = link.ask(&format!("SELECT statement_timestamp() + INTERVAL '{span}'")).await;
-    while link.ask(&format!("SELECT (statement_timestamp() > '{then}')::int")).await == "0" {
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    }
-}
-
 /// Returns once a query reads an epoch that was sealed after the call.
 async fn pass_an_epoch(link: &Link) {
     link.run("CREATE TABLE IF NOT EXISTS ticks (n INT)").await;
@@ -145,6 +137,10 @@ async fn snapshot_has_an_earlier_now() {
 async fn explicit_now_in_key_replaces_rows() {
     let scene = Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY, seen TIMESTAMPTZ)").await;
     let link = scene.administrator().await;
+    // No day may end within a transaction.
+    if link.ask("SELECT extract(hour FROM now())::int").await == "23" {
+        link.run("SET timezone = 'Asia/Tokyo'").await;
+    }
     for (rows, second) in [
         ("VALUES (now(), NULL)", "23505"),
         ("VALUES (date_trunc('second', now()), NULL)", "23505"),
@@ -157,7 +153,6 @@ async fn explicit_now_in_key_replaces_rows() {
         ("SELECT '2001-01-01', now() WHERE now() > '2001-01-01'", ""),
     ] {
         link.run(&format!("ROLLBACK; BEGIN; INSERT INTO t {rows}")).await;
-        pass(&link, if rows.contains("'second'") { "1 s" } else { "1 ms" }).await;
         link.gets(&format!("INSERT INTO t {rows}"), second).await;
     }
 }
@@ -185,10 +180,12 @@ async fn a_stale_time_is_followed_through_tables_and_the_client_and_no_other_ups
         ("UPDATE a SET at = now()", "SELECT id::text FROM a", ""),
         ("UPDATE a SET at = date_trunc('year', now())", "SELECT at::text FROM a", ""),
     ] {
-        link.run(&format!("ROLLBACK; BEGIN; {before}; INSERT INTO t {rows}")).await;
-        pass(&link, "2 ms").await;
-        link.run(before).await;
-        link.gets(&format!("INSERT INTO t {rows}"), second).await;
+        link.run("ROLLBACK; BEGIN").await;
+        for outcome in ["", second] {
+            // If this fails, the insert gets 25P02.
+            link.ask(before).await;
+            link.gets(&format!("INSERT INTO t {rows}"), outcome).await;
+        }
     }
 }
 

@@ -111,6 +111,7 @@ impl<'a> Binder<'a> {
             _ => false,
         };
         let stamped = table.stamped_key_columns().filter(takes_default).collect();
+        self.note_defaults((0..table.columns.len()).filter(takes_default));
         targets.extend(drawn);
         let random = Vec::from_iter(all_random.filter(|at| !targets.contains(at)));
         refuse(insert.on.is_some() && !random.is_empty(), "ON CONFLICT after a query whose rows get a random default")?;
@@ -244,6 +245,7 @@ impl<'a> Binder<'a> {
             }
             let is_random = table.constraints.defaults.get(&at).is_some_and(|it| it.reads(Formula::RANDOM_UUID));
             refuse(is_random && is_default(value), "setting a column to its random DEFAULT")?;
+            self.note_defaults(is_default(value).then_some(at));
             row[at] = self.stored(value, table, at)?;
         }
         Ok(())
@@ -316,6 +318,10 @@ impl<'a> Binder<'a> {
             }
             None => Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist"))),
         }
+    }
+
+    fn note_defaults(&self, columns: impl IntoIterator<Item = usize>) {
+        self.context.environment.inspect(|session| session.defaulted.borrow_mut().extend(columns));
     }
 
     /// A value of a column's default. It is NULL if the column has none.
