@@ -99,7 +99,7 @@ def pool_outage_discards_saved_backlog():
         time.sleep(1)
         cluster.run("INSERT INTO t SELECT generate_series(1, 20)")
         time.sleep(4)
-        assert sinks(cluster)["s"]["backlog_bytes"] and not hook.posts
+        assert until(lambda: sinks(cluster)["s"]["backlog_bytes"], 60) and not hook.posts
         if not CONTROL:
             cluster.run("ALTER POOL adhoc SET (max_lag = '3 seconds')")
         cluster.kill("a1")

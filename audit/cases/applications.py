@@ -4,6 +4,7 @@ import json
 import time
 
 import psycopg
+from races import doubling, lifetime
 from rig import CONTROL, Cluster, bug, main, until
 
 
@@ -103,15 +104,17 @@ def repeatable_read_overwrites_update():
 
 
 @bug
-def snapshot_loses_expired_rows():
+@doubling(5)
+def snapshot_loses_expired_rows(seconds):
     """After any unrelated DDL, a REPEATABLE READ transaction reads views at a newer epoch, so a view and its table with expiry disagree."""
     with Cluster(workers=1) as cluster, connect(cluster) as one, connect(cluster) as other:
         one.execute("""CREATE TABLE holds (id INT PRIMARY KEY, ends TIMESTAMPTZ) WITH (ttl_expiration_expression = $$ends$$);
             CREATE MATERIALIZED VIEW held AS SELECT count(*) FROM holds""")
-        one.execute("INSERT INTO holds VALUES (1, now() + INTERVAL '5 seconds'), (2, NULL)")
-        one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-        first = attempt(one, "TABLE held")
-        assert first == [(2,)], first
+        with lifetime(seconds):
+            one.execute(f"INSERT INTO holds VALUES (1, now() + INTERVAL '{seconds} seconds'), (2, NULL)")
+            one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            first = attempt(one, "TABLE held")
+            assert first == [(2,)], first
         if not CONTROL:
             other.execute("CREATE TABLE unrelated (x INT)")
         assert until(lambda: attempt(other, "TABLE held") == [(1,)], 30)

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from connectors_rig import Broker, Http, Postgres, have_sent, psycopg, sinks
+from races import doubling, lifetime
 from rig import CONTROL, Cluster, bug, main, spawn, until
 
 SLOW = "length(translate(repeat('a', n), repeat('b', n), '')) = n"  # Its time grows with the square of n.
@@ -82,8 +83,9 @@ def moved_sink_deletes_other_databases_rows():
     with Cluster(workers=1) as cluster, Postgres() as old, Postgres() as new:
         cluster.run("CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT id FROM t")
         new.run("CREATE TABLE v (id int PRIMARY KEY, note text); INSERT INTO v SELECT generate_series(101, 200), 'by hand'")
-        cluster.run(f"CREATE SINK s FROM v WITH ({old.options}, max_backlog = '{500 if CONTROL else 5} seconds')")
+        cluster.run(f"CREATE SINK s FROM v WITH ({old.options})")
         assert have_sent(cluster)
+        cluster.run(f"ALTER SINK s SET (max_backlog = '{500 if CONTROL else 5} seconds')")
         old.crash()
         cluster.run("INSERT INTO t VALUES (1)")
         assert until(lambda: sinks(cluster)["s"]["state"] == ("waiting" if CONTROL else "stopped"), 30)
@@ -99,11 +101,12 @@ def resume_deletes_rows_of_no_sink():
     with Cluster(workers=1) as cluster, Postgres() as postgres:
         cluster.run("CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT id FROM t")
         postgres.run("CREATE TABLE v (id int PRIMARY KEY, note text); INSERT INTO v SELECT generate_series(101, 200), 'by hand'")
-        status, reply = cluster.sql(f"CREATE SINK s FROM v WITH ({postgres.options}, snapshot = false, max_backlog = '{500 if CONTROL else 5} seconds')")
+        status, reply = cluster.sql(f"CREATE SINK s FROM v WITH ({postgres.options}, snapshot = false)")
         if status != 200:
             assert 400 <= status < 500, reply
             return False, f"refused: {reply}"
         assert have_sent(cluster)
+        cluster.run(f"ALTER SINK s SET (max_backlog = '{500 if CONTROL else 5} seconds')")
         postgres.crash()
         cluster.run("INSERT INTO t VALUES (1)")
         assert until(lambda: sinks(cluster)["s"]["state"] == ("waiting" if CONTROL else "stopped"), 30)
@@ -253,15 +256,17 @@ def policy_keeps_deleted_membership():
 
 
 @bug
-def update_revives_expired_row():
+@doubling(5)
+def update_revives_expired_row(seconds):
     """A transaction's UPDATE commits after the row has expired and readers have seen it go, and so brings it back."""
     with Cluster(workers=1) as cluster, psycopg.connect(cluster.dsn()) as link:
         cluster.run("CREATE TABLE holds (id INT PRIMARY KEY, ends TIMESTAMPTZ) WITH (ttl_expiration_expression = $$ends$$)")
-        cluster.run("INSERT INTO holds VALUES (1, now() + INTERVAL '5 seconds')")
-        assert link.execute("UPDATE holds SET ends = ends + INTERVAL '1 hour'").rowcount == 1
+        with lifetime(seconds):
+            cluster.run(f"INSERT INTO holds VALUES (1, now() + INTERVAL '{seconds} seconds')")
+            assert link.execute("UPDATE holds SET ends = ends + INTERVAL '1 hour'").rowcount == 1
         if CONTROL:
             cluster.run("DELETE FROM holds")
-        assert until(lambda: not cluster.run("TABLE holds"), 20)
+        assert until(lambda: not cluster.run("TABLE holds"), seconds + 15)
         try:
             link.commit()
         except psycopg.errors.SerializationFailure:
@@ -283,14 +288,16 @@ def snapshot_reads_replaced_plain_view():
 
 
 @bug
-def snapshot_loses_expired_row_after_restart():
+@doubling(5)
+def snapshot_loses_expired_row_after_restart(seconds):
     """Once a worker has restarted, a REPEATABLE READ transaction no longer finds a table's row that has expired since it began."""
     with Cluster(workers=1) as cluster, connect(cluster) as link:
         link.execute("CREATE TABLE holds (id INT PRIMARY KEY, ends TIMESTAMPTZ) WITH (ttl_expiration_expression = $$ends$$)")
-        link.execute("INSERT INTO holds VALUES (1, now() + INTERVAL '5 seconds'), (2, NULL)")
-        link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-        assert attempt(link, "SELECT id FROM holds") == [(1,), (2,)]
-        assert until(lambda: len(cluster.run("TABLE holds")) == 1, 20)
+        with lifetime(seconds):
+            link.execute(f"INSERT INTO holds VALUES (1, now() + INTERVAL '{seconds} seconds'), (2, NULL)")
+            link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            assert attempt(link, "SELECT id FROM holds") == [(1,), (2,)]
+        assert until(lambda: len(cluster.run("TABLE holds")) == 1, seconds + 15)
         time.sleep(12)
         if not CONTROL:
             cluster.restart("w1")
@@ -360,12 +367,13 @@ def dead_pool_suspends_max_backlog():
     with Cluster(workers=1) as cluster, Http() as hook:
         add_pool(cluster)
         cluster.run("CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS SELECT id FROM t")
-        cluster.run(f"CREATE SINK s FROM v WITH (webhook_url = '{hook.url}', max_backlog = '10 seconds')")
+        cluster.run(f"CREATE SINK s FROM v WITH (webhook_url = '{hook.url}')")
         assert have_sent(cluster)
         cluster.run("ALTER SINK s PAUSE")
         time.sleep(1)
         cluster.run("INSERT INTO t VALUES (1)")
-        assert until(lambda: sinks(cluster)["s"]["backlog_bytes"], 8)
+        assert until(lambda: sinks(cluster)["s"]["backlog_bytes"], 60)
+        cluster.run("ALTER SINK s SET (max_backlog = '10 seconds')")
         if not CONTROL:
             cluster.kill("a1")
         is_stopped, sink = until(lambda: sinks(cluster)["s"]["state"] == "stopped", 80), sinks(cluster)["s"]

@@ -83,9 +83,11 @@ def rewrite_deletes_respelled_keys():
         assert until(lambda: len(cluster.run("TABLE reader")) == 20, 30)
         cluster.run("DROP MATERIALIZED VIEW v CASCADE")
         create("shop, item" if CONTROL else "item, shop", "2 * sum(n)")
-        time.sleep(5)
+        last, marker = broker.records("v")[-1], '{"shop": -1, "item": -1}'
+        broker.produce("v", [(marker, marker)])
+        assert until(lambda: cluster.run("SELECT * FROM reader WHERE shop = -1"), 60), "the topic was not read to its end"
         rows = cluster.run("SELECT * FROM reader WHERE n = 2")
-        return len(rows) != 20, f"the topic's reader has {len(rows)} of 20 rows; the last record is {broker.records('v')[-1]}"
+        return len(rows) != 20, f"the topic's reader has {len(rows)} of 20 rows; the last record is {last}"
 
 
 @bug

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import psycopg
 from admitted_rig import token
-from durability import Bucket
+from durability import Bucket, until_saved
 from handovers import freshet, old_cluster
 from promises import CLOCK_AHEAD
 from rig import CHECKOUT, CONTROL, Cluster, bug, main, options, spawn, until
@@ -192,6 +192,7 @@ def backup_passes_shortened_log_as_whole():
         time.sleep(1)
         c.run("INSERT INTO t VALUES (2)")
         time.sleep(7)
+        until_saved(c)
         for name in c.nodes:
             c.kill(name)
         for entry in () if CONTROL else set(log.iterdir()) - earlier:

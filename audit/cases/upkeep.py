@@ -6,6 +6,7 @@ import subprocess
 import time
 
 from connectors_rig import Http, have_sent, sinks
+from races import Outrun, doubling
 from rig import CONTROL, Cluster, bug, main, options, spawn, until
 
 
@@ -84,13 +85,14 @@ def make_costly_view(cluster, hook):
 
 
 @bug
-def resume_of_sink_is_undone():
+@doubling(3500 ** 2)
+def resume_of_sink_is_undone(hashes):
     """If a backup has a pending replacement of any view, a sink's RESUME after the restore succeeds, but is void, and its later rows are never sent."""
     with Http() as hook, Cluster(workers=1) as cluster:
         cluster.run("""CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT id FROM t;
                        CREATE TABLE u (n INT); CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM u""")
         cluster.run(f"CREATE SINK alerts FROM v WITH (webhook_url = '{hook.url}', emit = 'inserts')")
-        cluster.run("INSERT INTO t VALUES (1); INSERT INTO u VALUES (3500)")
+        cluster.run(f"INSERT INTO t VALUES (1); INSERT INTO u VALUES ({hashes ** 0.5:.0f})")
         assert have_sent(cluster)
 
         def is_pending():
@@ -101,7 +103,8 @@ def resume_of_sink_is_undone():
         time.sleep(1)
         assert not CONTROL or until(lambda: not is_pending(), 90)
         restore(cluster)
-        assert CONTROL or is_pending(), "the backfill has ended too soon"
+        if not CONTROL and not is_pending():
+            raise Outrun("the backfill has ended too soon")
         status, reply = cluster.sql("ALTER SINK alerts RESUME FROM NOW", timeout=100)
         if status in (400, 409, 503):
             return False, f"refused: {reply}"

@@ -72,7 +72,18 @@ async fn a_live_query_follows_the_time_outlives_its_index_and_ends_with_its_view
     let (mut subscription, mut replica) =
         (Subscription::new(cluster.client(1), &[""; 0]).query("q", query), Replica::default());
     until_rows(&mut subscription, &mut replica, json!([[0]])).await;
-    cluster.sql("DROP INDEX by_desk; UPDATE t SET eta = now() + INTERVAL '2 seconds'").await;
+    // On a busy machine the rows may be overdue before she is sent them.
+    for seconds in [2, 4, 8, 16] {
+        let delay = format!("DROP INDEX IF EXISTS by_desk; UPDATE t SET eta = now() + INTERVAL '{seconds} seconds'");
+        let written = cluster.sql(&delay).await;
+        while replica.epoch() < Some(written) {
+            replica.apply(&subscription.next().await.unwrap()).unwrap();
+        }
+        if replica.views()["q"].rows().any(|row| row[0] != 0) {
+            break;
+        }
+        assert_eq!(cluster.select(query, replica.epoch().unwrap()).await, json!([[0]]));
+    }
     until_rows(&mut subscription, &mut replica, json!([[10]])).await;
     until_rows(&mut subscription, &mut replica, json!([[0]])).await;
     cluster.sql("CREATE INDEX ON v (desk, eta)").await;

@@ -90,6 +90,20 @@ def subscribe(token, gateway=0, **parameters):
     return (message for message in map(json.loads, response) if message["type"] != "progress")
 
 
+def expiring_streams(seconds):
+    """Gives the first time of expiry, and a stream past its snapshot for each kind of token. If they expire before that, they last longer."""
+    ends, name = time.time() + seconds, f"short{seconds}"
+    short = [sign(sub=name, exp=ends), make_token(name, subscribe=["v"], expires_in=seconds), sign(role=name)]
+    try:
+        streams = {token: subscribe(token, views="v") for token in short}
+        assert [next(stream)["type"] for stream in streams.values()] == ["snapshot"] * 3
+    except AssertionError:
+        if time.time() < ends or seconds > 20:
+            raise
+        return expiring_streams(2 * seconds)
+    return ends, streams
+
+
 def tokens():
     admin("CREATE TABLE t (n INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT n FROM t")
     make_token("dispatcher", subscribe=["v"], ingest=["t"], max_connections=2)
@@ -135,10 +149,9 @@ def tokens():
     for sub in ["cy", "di"]:
         assert not call(sign(sub=sub), "/v1/tables/t/rows?producer=p&seq=1", '{"n": 1}')[1]["duplicate"]
 
-    ends = time.time() + 3
-    short = [sign(sub="ed", exp=ends), make_token("short", subscribe=["v"], expires_in=3), sign(role="short")]
-    for token, stream in [(token, subscribe(token, views="v")) for token in short]:
-        assert [message.get("reason", message["type"]) for message in stream] == ["snapshot", "unauthorized"]
+    ends, streams = expiring_streams(3)
+    for token, stream in streams.items():
+        assert [message.get("reason", message["type"]) for message in stream] == ["unauthorized"]
         assert time.time() >= ends and status_of(token) == 401
 
     KEYS["ES256-next"] = stranger
