@@ -9,7 +9,6 @@ import multiprocessing
 import os
 import subprocess
 import sys
-import time
 import uuid
 from contextlib import contextmanager
 

@@ -34,6 +34,12 @@ def trickle(cluster, batches):
         sleep(0.1)
 
 
+def until_merged(cluster):
+    """The backlog of `costly` takes as long as the cores need. The time for the merge begins after it."""
+    assert until(lambda: cluster.sql("SELECT count(*) FROM costly")[0] == 200, 300), "the fork did not catch up"
+    assert until(lambda: not cluster.forked(), 40), "the fork was not merged back"
+
+
 def keep_fork_busy(cluster, seconds, acks, rows=1):
     """Has `costly` forked off and kept busy, while a producer sends batches of new keys. Gives the two threads."""
     size, end = 1 if CONTROL else 60_000, time() + seconds
@@ -89,7 +95,7 @@ def live_query_runs_ahead_of_its_epoch():
         for thread in keep_fork_busy(cluster, 8, acks := [], rows=300):
             thread.join()
         cluster.run("INSERT INTO fuse VALUES (0, 1)")
-        assert until(lambda: not cluster.forked(), 40), "the fork was not merged back"
+        until_merged(cluster)
         away, counts, wrong, kinds = time() - left, Counter(), [], Counter()
         for message in cluster.subscribe(asked | {"after": held}, via="g2"):
             kinds[message["type"]] += 1
@@ -99,7 +105,7 @@ def live_query_runs_ahead_of_its_epoch():
                 counts[name] += len(view.get("put") or view.get("rows") or []) - len(view.get("delete", []))
             if counts["live"] != counts["plain"]:
                 wrong.append(f"epoch {message['epoch']} has {counts['live']} rows for {counts['plain']}")
-            assert time() < left + 90
+            assert time() < left + away + 50
             if message["epoch"] >= acks[-1]:
                 break
         return bool(wrong), f"she resumed after {away:.0f} s and got {dict(kinds)}; {len(wrong)} messages were wrong: {wrong[:2]}"

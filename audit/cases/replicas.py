@@ -3,6 +3,7 @@
 import threading
 import time
 
+from records import until_merged
 from rig import CONTROL, Cluster, bug, main, spawn, until
 
 
@@ -123,7 +124,7 @@ def resume_after_merge(views, forks, lags):
         fork_off(cluster, forks)
         time.sleep(14)
         cluster.send("fuse", [{"id": 0, "size": 1}])
-        assert until(lambda: not cluster.forked(), 40), "the fork was not merged back"
+        until_merged(cluster)
         trickle.end()
         began = time.time()
         resumed = cluster.subscribe({"views": views, "after": held}, via="g2")

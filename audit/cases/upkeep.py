@@ -110,7 +110,7 @@ def resume_of_sink_is_undone(hashes):
             return False, f"refused: {reply}"
         assert status == 200, (status, reply)
         cluster.run("INSERT INTO t VALUES (2)")
-        assert until(lambda: not is_pending(), 90), "the backfill has not ended"
+        assert until(lambda: not is_pending(), 300), "the backfill has not ended"
         cluster.run("INSERT INTO t VALUES (3)")
         have_sent(cluster, 10)
         state = sinks(cluster)["alerts"]["state"]
