@@ -770,6 +770,10 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3383](3383-a-soft-delete-hid-a-cascade.md) A soft delete hid a cascade
 - [3384](3384-one-now-still-costs-rows-by-a-detour.md) One now() still costs rows by a detour
 - [3385](3385-a-refused-replacement-has-two-codes.md) A refused replacement has two codes
+- [3386](3386-one-rule-for-now-in-keys.md) One rule for now() in keys
+- [3387](3387-a-token-expired-before-its-page-had-loaded.md) A token expired before its page had loaded
+- [3388](3388-seven-faults-where-requests-meet-ddl.md) Seven faults where requests meet DDL, expiry and ignored clauses
+- [3389](3389-drops-send-a-sound-fork-back.md) Drops of other tables send a sound fork back
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
@@ -986,3 +990,69 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3969](3969-the-test-of-overtaken-queries-waited-for-a-lost-order.md) The test of overtaken queries waited for a lost order
 - [3970](3970-twelve-finds-in-the-fixes-of-time-and-cursors.md) Twelve finds in the fixes of time and cursors
 - [3971](3971-the-refusals-of-3970-had-gaps.md) The refusals of 3970 had gaps
+- [4000](4000-an-old-backup-named-a-checkpoint-that-it-lacked.md) An old backup named a checkpoint that it lacked
+- [4001](4001-a-clock-that-stood-still-outvoted-all.md) A clock that stood still outvoted all others
+- [4002](4002-a-backup-passed-a-shortened-log-as-whole.md) A backup passed a shortened log off as whole
+- [4003](4003-a-backup-inside-the-store-wedged-it.md) A backup inside the store wedged the next coordinator
+- [4004](4004-an-upgrade-converted-every-catalog-anew.md) An upgrade converted every recent catalog anew
+- [4005](4005-a-secret-with-a-line-break.md) A Secret with a line break locked the administrator out
+- [4006](4006-the-chart-wrote-a-million-as-a-float.md) The chart wrote a million as a float
+- [4007](4007-a-named-load-did-not-resume-after-an-upgrade.md) A named load did not resume after an upgrade
+- [4008](4008-downtime-held-an-idle-watermark-back.md) Downtime held an idle watermark back
+- [4009](4009-a-load-did-not-say-that-it-left-no-checkpoint.md) A load did not say that it had left no checkpoint
+- [4010](4010-dbts-threads-conflicted-over-a-reader.md) The threads of dbt conflicted over a reader
+- [4011](4011-dbt-could-not-rename-a-guarded-column.md) dbt could not rename a column that a policy or an index reads
+- [4012](4012-dbt-loaded-an-unchanged-seed-again.md) dbt loaded an unchanged seed again
+- [4013](4013-the-console-called-a-broken-cluster-healthy.md) The console called a broken cluster healthy
+- [4014](4014-the-console-showed-wrong-names-and-texts.md) The console showed wrong names and texts
+- [4050](4050-a-relayed-snapshot-goes-on-after-a-fault.md) A relayed snapshot goes on after a fault
+- [4051](4051-a-large-delta-from-a-fork.md) A large delta from a fork
+- [4052](4052-a-stop-is-told-to-one-who-was-away.md) A stop is told to a subscriber who was away
+- [4053](4053-a-short-poll-in-a-stall.md) A short poll in a stall
+- [4054](4054-a-restart-ended-a-live-query.md) A restart ended a live query
+- [4055](4055-a-slow-reader-kept-the-room-for-wide-rows.md) A slow reader kept the room for wide rows
+- [4056](4056-a-renewed-jwt-goes-on-with-a-delta.md) A renewed JWT goes on with a delta
+- [4057](4057-what-stays-open-for-subscribers.md) What stays open for subscribers
+- [4100](4100-one-row-stopped-a-sink-for-good.md) One row stopped a sink for good
+- [4101](4101-a-sink-waited-at-keys-that-its-views-satisfied.md) A sink waited at keys that its views satisfied
+- [4102](4102-a-view-vouches-for-an-old-receipt.md) A view vouches for an old receipt
+- [4103](4103-triggers-did-not-run-as-for-other-writers.md) Triggers did not run as for other writers
+- [4104](4104-dbt-dropped-a-readers-sink.md) dbt dropped a reader's sink, and made it anew
+- [4105](4105-an-epoch-finished-while-its-stop-was-logged.md) An epoch finished while its stop was being logged
+- [4106](4106-a-fork-nets-what-its-sink-has-sent.md) A fork nets what its sink has sent
+- [4107](4107-a-resume-directly-after-a-stop.md) The simulator took a named gap for a silent one
+- [4108](4108-what-a-sink-of-events-still-nets.md) What a sink of events still nets, and what a dead pool costs
+- [4109](4109-a-keyed-sink-read-no-fork.md) A keyed sink to PostgreSQL read no fork
+- [4110](4110-what-a-test-of-these-fixes-found.md) What a test of the fixes 4100 to 4109 found
+- [4150](4150-a-spinner-stayed-in-its-sources-fork.md) A spinner stayed in the fork of the view that it read
+- [4151](4151-a-second-spinner-held-a-sink.md) A view that spun held the sink of its replaced reader
+- [4152](4152-the-simulators-clients-dawdled.md) The simulator's clients went on making trouble after the storm
+- [4153](4153-an-explosion-seemed-to-advance.md) An exploding join seemed to advance
+- [4154](4154-a-fork-stranded-a-newer-view.md) The fork of a kernel's views stopped a newer view
+- [4155](4155-deaths-far-below-the-budget.md) Three deaths far below `--memory` stopped a sound view
+- [4156](4156-the-33rd-costly-view-is-stopped.md) The 33rd costly view is still stopped
+- [4157](4157-a-crowded-machine-hid-a-slow-worker.md) A crowded machine hid a worker that was being stopped
+- [4158](4158-a-lighter-table-kept-its-team.md) A lighter table kept the team that a heavier one deserved
+- [4159](4159-held-batches-entered-a-history-late.md) A stopped table's batches entered its history late
+- [4160](4160-what-each-late-result-needs.md) What each of the late results needs
+- [4161](4161-a-cut-off-resume-left-its-view-stopped.md) A `RESUME` that was cut off left its view stopped
+- [4162](4162-a-stopped-tables-stale-rows-enter-its-history.md) A stopped table's stale rows still enter its history
+- [4200](4200-what-grew-in-the-soak.md) What grew in the soak
+- [4201](4201-a-closed-team-that-was-stuck.md) A closed team that was stuck kept its thread and memory
+- [4202](4202-automatic-indexes-had-no-limit.md) Automatic indexes had no limit
+- [4203](4203-a-backup-did-not-read-the-note.md) A backup did not read the note of the log's end
+- [4204](4204-a-clone-made-in-an-outage.md) A gateway on a clone that was made in an outage read from the original
+- [4205](4205-wide-rows-passed-a-workers-memory.md) Wide rows passed a worker's memory
+- [4206](4206-what-the-other-issues-of-memory-need.md) What the other known issues of memory and the store need
+- [4250](4250-a-refused-update-left-an-outdated-value.md) A refused update left an outdated large value
+- [4251](4251-imported-publications-split-transactions.md) Imported tables with two publications still split transactions
+- [4252](4252-a-folded-number-was-not-noticed.md) A number that format 2 had folded was not noticed
+- [4253](4253-an-outdated-view-over-a-retention-stays.md) An outdated view over a retention can't be made right
+- [4254](4254-an-expiry-cannot-outlast-wrong-clocks.md) An expiry can't outlast a start with wrong clocks
+- [4255](4255-named-producers-and-their-namesakes.md) Named producers, their children and their namesakes
+- [4256](4256-dbt-reloaded-seeds-with-declared-types.md) dbt loaded unchanged seeds with declared types again
+- [4257](4257-a-published-table-needs-its-identity.md) PostgreSQL refuses updates of a published table without an identity
+- [4258](4258-known-issues-that-are-limits.md) Known issues that are limits
+- [4259](4259-a-refused-batch-shifted-a-replay.md) A refused batch shifted a replay, or cost the next batch
+- [4260](4260-three-values-changed-on-their-way-from-kafka.md) Three kinds of value changed on their way from Kafka
+- [4300](4300-tests-that-had-to-beat-a-clock.md) Tests that had to beat a clock
