@@ -774,6 +774,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3387](3387-a-token-expired-before-its-page-had-loaded.md) A token expired before its page had loaded
 - [3388](3388-seven-faults-where-requests-meet-ddl.md) Seven faults where requests meet DDL, expiry and ignored clauses
 - [3389](3389-drops-send-a-sound-fork-back.md) Drops of other tables send a sound fork back
+- [3390](3390-an-unnamed-claim-mixed-rows.md) An unnamed claim mixed two sets of rows
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
