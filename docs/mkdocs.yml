@@ -30,7 +30,6 @@ nav:
   - README.md
   - Contents: docs/README.md
   - docs/guarantees.md
-  - docs/known-issues.md
   - Tutorials:
       - docs/tutorial/first-view.md
       - docs/tutorial/live-page.md

@@ -1,4 +1,4 @@
-"""Faults that the journal admits, or that follow from what it admits, and that docs/known-issues.md lacks."""
+"""Faults that the journal admits, or that follow from what it admits."""
 
 import contextlib
 import glob

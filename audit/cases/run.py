@@ -35,9 +35,9 @@ class Case:
 
 
 def known_issues() -> set[str]:
-    """The names in the README's section of known issues, and on the page that continues it."""
-    readme, page = ((HERE.parents[1] / name).read_text() for name in ("README.md", "docs/known-issues.md"))
-    return set(re.findall(r"`(\w+)`", readme.partition("\n## Known issues")[2].partition("\n## ")[0] + page))
+    """The names in the README's section of known issues."""
+    readme = (HERE.parents[1] / "README.md").read_text()
+    return set(re.findall(r"`(\w+)`", readme.partition("\n## Known issues")[2].partition("\n## ")[0]))
 
 
 def listed() -> list[Case]:
