@@ -43,3 +43,25 @@ All four stand. Two cases had gone blind, since their view was now forked off an
 - With seed 3303, `policies` got one 403 that it does not expect, and `stopped_table` ended before it checked P59.
 - A backfill's steps shrink when epochs are slow, even if something else makes them so.
 - Should a fork that makes progress hold producers back?
+
+## The last runs before the second release
+
+They found no lost batch and no message out of order. The machine was crowded, so `check.py` did not judge its time limits.
+
+| Checker | Result |
+| --- | --- |
+| `audit/promises/check.py` | 58 of 62 scenarios passed in the worse of two runs. `policies` got one unexpected 403, and `stopped_table` ended before its main check. In `resumed` a worker took 1 MiB too much, and in `moved_source` one that was told to leave did not exit by itself. In the other run, a subscriber of `resumed` got a needless snapshot. |
+| `audit/run` | 65 of 66 scenarios passed. `long_sleepers_in_a_hurry` missed a time limit. |
+| An outside acceptance checker | All 8 scenarios passed. |
+| 30 outside tests of failing fleets | All answers were right. Three missed the limit of 2 s, with 2.0, 2.2 and 4.2 s. |
+
+Besides the failures above, these promises did not hold, or were not checked.
+
+| Promises | What they say | Result |
+| --- | --- | --- |
+| P12 | A table that follows PostgreSQL takes transactions of any size. | One that is larger than memory can take minutes on a crowded machine. |
+| P29 | Acknowledgements stay within 10 s of the results. | A view that is [forked off](../docs/explanation/forks.md#when-a-fork-holds-producers-back) has a wider bound. |
+| P36, P39 | Results are fresh within 2 s, also beside a slow worker. | Beside a slow worker they took up to 2.3 s, under a load that left this unjudged. |
+| P58 | A costly view delays the others by at most 2 s. | One that filled memory took 2.2 s, and one that spun on swapped memory over 4 s. |
+| P44 | All of this holds at 300 workers and 2M events a second. | Not checked here. See [the runs on many machines](../docs/explanation/scale.md). |
+| P92, P103, P106, P108 to P110 | The examples work, clients mark old rows, sources' values and time zones are kept, and backups and copies are safe. | Left to the project's own tests. |
