@@ -121,7 +121,7 @@ def pool_outage_discards_saved_backlog():
 
 @bug
 def replacing_spinner_drops_shown_alerts():
-    """Known issue. A view that spins is replaced. Its sink is silent until max_lag, and never sends rows that queries had shown before."""
+    """A view that spins is replaced. Its sink is silent until max_lag, and never sends rows that queries had shown before."""
     with Cluster(workers=1) as cluster, Http() as hook:
         slow = "length(translate(repeat('a', n), repeat('b', n), '')) = n"
         cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE {slow};"
@@ -308,7 +308,7 @@ def resume_on_new_cluster_keeps_old_rows():
 
 @bug
 def reordered_enum_sends_false_alert():
-    """Known issue. After the ALTER that the status asks for, a reordered enum's old rows sort by the new list, and a sink sends them."""
+    """After the ALTER that the status asks for, a reordered enum's old rows sort by the new list, and a sink sends them."""
     with Cluster(workers=1) as cluster, Postgres() as postgres, Http() as hook:
         postgres.run("CREATE TYPE level AS ENUM ('a', 'b', 'c'); CREATE TABLE t (id int PRIMARY KEY, l level); INSERT INTO t VALUES (1, 'a'), (2, 'c')")
         cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY, l ENUM ('a', 'b', 'c')) WITH ({postgres.options}, postgres_table = 't')")
