@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 import time
+import zlib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -21,7 +22,7 @@ class Case:
     file: str
     name: str
     kind: str
-    mark: str
+    marks: list[str]
     is_open: bool
 
     def __str__(self) -> str:
@@ -29,9 +30,13 @@ class Case:
 
     def groups(self) -> set[str]:
         """The names by which the command line can ask for it."""
-        is_guarded = self.mark == "ci" or self.kind in ("stops", "loss", "wrong", "security")
-        part = "rest" if self.mark == "apart" else "open" if self.is_open else "ci" if is_guarded else "rest"
+        is_guarded = "ci" in self.marks or self.kind in ("stops", "loss", "wrong", "security")
+        part = "rest" if "apart" in self.marks else "open" if self.is_open else "ci" if is_guarded else "rest"
         return {str(self), self.file, self.kind, part}
+
+    def turn(self) -> int:
+        """Neighbours in the list are often heavy in the same way, so they are scattered. Long cases begin in the first half."""
+        return zlib.crc32(str(self).encode()) // (2 if "long" in self.marks else 1)
 
 
 def known_issues() -> set[str]:
@@ -46,20 +51,22 @@ def listed() -> list[Case]:
         if line.startswith("["):
             kind = line[1:line.index("]")]
         elif line and not line.startswith("#"):
-            case, _, mark = line.partition(" ")
+            case, *marks = line.split()
             file, name = case.split(".")
-            cases.append(Case(file, name, kind, mark, name in known))
+            cases.append(Case(file, name, kind, marks, name in known))
     return cases
 
 
-def play(case: Case, binary: str) -> str:
+def play(case: Case, binary: str) -> tuple[str, str]:
+    """Its verdict, and the line that gives the evidence."""
     command = ["timeout", "--kill-after=20", str(CASE_SECONDS_MAX), sys.executable, str(HERE / f"{case.file}.py"), case.name, "--bin", binary]
     began = time.monotonic()
-    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    # Linux shares the cores out by session, so a case with hundreds of busy threads then starves no other case's nodes.
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, start_new_session=True)
     lines = [line for line in done.stdout.splitlines() if line.startswith(f"{case.name} ")]
     line = f"{case.file}.{lines[-1][:400]}" if lines else f"{case} COULD NOT RUN: {done.stderr[-400:]!r}"
     print(f"{time.monotonic() - began:4.0f} s  {line}{' (a known issue)' * case.is_open}\n", end="", flush=True)
-    return VERDICTS.get(done.returncode, "could not run") if lines else "could not run"
+    return VERDICTS.get(done.returncode, "could not run") if lines else "could not run", line
 
 
 def main() -> int:
@@ -72,11 +79,11 @@ def main() -> int:
         parser.error(f"not in list.txt: {', '.join(sorted(unknown))}")
     cases = [case for case in cases if not options.wanted or case.groups() & set(options.wanted)]
     with ThreadPoolExecutor(options.jobs) as pool:
-        verdicts = list(pool.map(lambda case: (case, play(case, os.path.abspath(options.bin))), cases))
-    print(f"known issues, which are expected to fail: {dict(Counter(verdict for case, verdict in verdicts if case.is_open))}")
-    failed = [(case, verdict) for case, verdict in verdicts if not case.is_open and verdict != "gone"]
-    for case, verdict in failed:
-        print(f"error: {case}: {verdict}")
+        verdicts = list(pool.map(lambda case: (case, *play(case, os.path.abspath(options.bin))), sorted(cases, key=Case.turn)))
+    print(f"known issues, which are expected to fail: {dict(Counter(verdict for case, verdict, _ in verdicts if case.is_open))}")
+    failed = [line for case, verdict, line in verdicts if not case.is_open and verdict != "gone"]
+    for line in failed:
+        print(f"error: {line}")
     print(f"mended: {sum(not case.is_open for case in cases) - len(failed)} passed, {len(failed)} failed")
     return int(bool(failed))
 
