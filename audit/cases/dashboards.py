@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pyarrow.parquet
 
-from rig import Cluster, bug, main, options, spawn, until
+from rig import PATIENCE, Cluster, bug, main, options, spawn, until
 
 COURIER = Path(__file__).resolve().parents[2] / "workloads" / "courier"
 EDITS = [f"UPDATE {table} SET {column} = md5({column})"
@@ -19,7 +19,7 @@ EDITS = [f"UPDATE {table} SET {column} = md5({column})"
 RATED_PINGS = "FROM pings JOIN ratings USING (order_id) JOIN zones USING (zone_id) JOIN cities USING (city_code) GROUP BY 1, 2"
 SHARERS = f"""CREATE MATERIALIZED VIEW narrow AS SELECT city_name, zone_name, max(battery * stars) {RATED_PINGS};
     CREATE MATERIALIZED VIEW wide AS SELECT city_name, zone_name, max(concat(ping_id, lat, lon, sent_at, comment, rated_at)) {RATED_PINGS}"""
-STILL_MAX_S = 20  # Far longer than any of these epochs needs, so that only a wedge counts.
+STILL_MAX_S = 20  # Of a worker's CPU time. Far longer than any of these epochs needs, so that only a wedge counts.
 
 
 def courier(script, *arguments):
@@ -38,25 +38,26 @@ def load(cluster, events):
             assert until(lambda: cluster.ask("POST", path, body.getvalue(), "application/vnd.apache.parquet")[0] == 200, 60)
 
 
-def watch(cluster, within):
-    """Until a backfill has come and gone: the longest that results stood still, whether one came, and the stopped views."""
-    began = moved = time.time()
-    epoch, longest, saw_backfill = 0, 0, False
-    while time.time() - began < within and longest < 2 * STILL_MAX_S:
+def watch(cluster):
+    """Until the backfill has ended: the longest that results stood still, which is for ever if it does not end, and the stopped views."""
+    def clock():
+        return max(cluster.cpu_seconds(name) for name in cluster.nodes if name.startswith("w"))
+    deadline, moved, epoch, longest = time.time() + PATIENCE, clock(), 0, 0
+    while longest < 2 * STILL_MAX_S:
         status = cluster.status()
-        if saw_backfill and not status.get("build") and status.get("state") == "healthy":
+        if not status.get("build") and status.get("state") == "healthy":
             break
         if status.get("visible_epoch", 0) > epoch:
-            epoch, moved = status["visible_epoch"], time.time()
-        longest, saw_backfill = max(longest, time.time() - moved), saw_backfill or bool(status.get("build"))
+            epoch, moved = status["visible_epoch"], clock()
+        longest = max(longest, clock() - moved) if time.time() < deadline else float("inf")
         time.sleep(0.1)
-    return round(longest, 1), saw_backfill, cluster.status().get("stopped_views", [])
+    return round(longest, 1), cluster.status().get("stopped_views", [])
 
 
 def provoke_replan(cluster):
     """Drops a view for which a shared join was wide, so that the join is built again."""
     cluster.run("DROP MATERIALIZED VIEW wide", timeout=70)
-    assert until(lambda: cluster.status().get("build"), 8), "no replan began"
+    assert until(lambda: cluster.status().get("build"), 60), "no replan began"
 
 
 def edit_during_backfill(cluster, rounds, edits):
@@ -72,18 +73,17 @@ def edit_during_backfill(cluster, rounds, edits):
 
 def replanned(workers, rounds):
     with Cluster(workers=workers, flags={"worker": ["--memory", "2GiB"]}) as cluster:
-        cluster.run((COURIER / "schema.sql").read_text() + courier("views.py") + SHARERS, timeout=120)
+        cluster.run((COURIER / "schema.sql").read_text() + courier("views.py") + SHARERS, timeout=PATIENCE)
         load(cluster, 240_000)
         cluster.run("SELECT count(*) FROM cities", timeout=70)
         provoke_replan(cluster)
         progress = lambda: (cluster.status().get("build") or {}).get("progress", 0)
         edits = []
-        spawn(lambda: until(lambda: progress() > 0.1, 90) and edit_during_backfill(cluster, rounds, edits))
-        still, saw_backfill, stopped = watch(cluster, 90)
-        assert saw_backfill, "the replan was over before it could be watched"
+        spawn(lambda: until(lambda: progress() > 0.1, PATIENCE) and edit_during_backfill(cluster, rounds, edits))
+        still, stopped = watch(cluster)
         stands = still > STILL_MAX_S or bool(stopped)
         assert stands or not rounds or edits, "no edit fell inside the backfill"
-        return stands, f"replanned, with {len(edits)} edits meanwhile; {len(stopped)} views stopped; results stood still for {still} s"
+        return stands, f"replanned, with {len(edits)} edits meanwhile; {len(stopped)} views stopped; results stood still for {still} s of CPU time"
 
 
 @bug

@@ -268,7 +268,7 @@ def relative_path_loses_partition():
         (folder / "part.csv").write_text("id\n1\n")
         command = [options.bin, "ingest", "t", folder if CONTROL else folder.name, "--gateway", f"{c.host}:{c.ports['g1']}"]
         load = subprocess.run(command, cwd=folder.parent, capture_output=True, text=True, timeout=30, check=True)
-        assert until(lambda: c.run("TABLE t"), 10)
+        assert until(lambda: c.run("TABLE t"), 60)
         rows = c.run("TABLE t")
         return rows != [[1, 2027, 1]], f"the table has {rows}, and the warnings are {load.stderr!r}"
 

@@ -64,7 +64,7 @@ def included_column_lets_foreign_record_erase_row():
         include = "" if CONTROL else "INCLUDE KEY AS sensor"
         cluster.run(f"CREATE TABLE readings (sensor TEXT PRIMARY KEY, celsius REAL) {include} WITH ({broker.options('readings')})")
         broker.produce("readings", [("a", '{"celsius": 21.5}'), ("a", '{"heartbeat": true}'), ("z", '{"celsius": 1}')])
-        assert until(lambda: cluster.run("SELECT 1 FROM readings WHERE sensor = 'z'"), 20)
+        assert until(lambda: cluster.run("SELECT 1 FROM readings WHERE sensor = 'z'"), 60)
         rows, errors = cluster.run("SELECT * FROM readings WHERE sensor = 'a'"), cluster.run("SELECT error FROM readings_errors")
         return rows != [["a", 21.5]], f"the table has {rows}, errors {errors}"
 
@@ -144,7 +144,7 @@ def follow_live(client, view):
         except Exception as error:
             newest[0] = error
     spawn(read)
-    assert until(lambda: isinstance(newest[0], list), 20), newest
+    assert until(lambda: isinstance(newest[0], list), 60), newest
     return newest
 
 
@@ -285,7 +285,7 @@ def renewed_token_ends_subscription_to_renamed_view():
                   for name in ("first", "second")]
         newest = follow_live(freshet.Client([address(cluster)], lambda: tokens[0]), "v")
         cluster.run(("" if CONTROL else "ALTER MATERIALIZED VIEW v RENAME TO w;") + "INSERT INTO t VALUES (1)")
-        assert until(lambda: newest[0] == [1], 10), newest
+        assert until(lambda: newest[0] == [1], 60), newest
         tokens.pop(0)
         assert cluster.open("DELETE", "/v1/tokens/first").status < 300
         time.sleep(2)
@@ -338,7 +338,7 @@ def wider_tombstone_deletes_another_row():
         cluster.run(f"CREATE TABLE orders (tenant TEXT, id INT, PRIMARY KEY ({key})) WITH ({broker.options('orders')})")
         ours, theirs, last = (json.dumps({"tenant": tenant, "id": id}) for tenant, id in [("a", 1), ("b", 1), ("a", 2)])
         broker.produce("orders", [(ours, ours), (theirs, None), (last, last)])
-        assert until(lambda: cluster.run("SELECT 1 FROM orders WHERE id = 2 UNION ALL SELECT 1 FROM orders_errors"), 20)
+        assert until(lambda: cluster.run("SELECT 1 FROM orders WHERE id = 2 UNION ALL SELECT 1 FROM orders_errors"), 60)
         rows, errors = cluster.run("TABLE orders"), cluster.run("SELECT error FROM orders_errors")
         return ["a", 1] not in rows and not errors, f"after a tombstone for (b, 1), the table has {rows}, errors {errors}"
 

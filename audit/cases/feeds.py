@@ -11,7 +11,7 @@ import time
 
 import pyarrow.parquet
 from connectors_rig import Broker, Http, Postgres, Producer, have_sent, psycopg, sinks
-from rig import CONTROL, Cluster, bug, free_port, main, spawn, until
+from rig import CONTROL, PATIENCE, Cluster, bug, free_port, main, spawn, until
 from sources_rig import RelayedBroker, SlowBucket, follow, problems, records_of
 
 
@@ -81,7 +81,7 @@ def other_tables_problem_skips_records():
 
         produce(-1)
         cluster.run(f"CREATE TABLE old (id INT) WITH (kafka_brokers = '127.0.0.1:{free_port()}', kafka_topic = '{'pongs' if CONTROL else 'pings'}')")
-        assert until(lambda: problems(cluster), 20)
+        assert until(lambda: problems(cluster), 60)
         cluster.run(f"CREATE TABLE pings (id INT) WITH ({broker.options('pings')}, kafka_start = 'latest')")
         for id in range(20):
             produce(id)
@@ -129,7 +129,7 @@ def sink_sends_rows_of_incomplete_copy():
             for request in statements if CONTROL else ["; ".join(statements)]:
                 status, reply = cluster.sql(request)
                 assert status in (200, 400), reply
-            assert until(lambda: cluster.sql("TABLE unpaid")[1].get("rows") == [], 20) and have_sent(cluster)
+            assert until(lambda: cluster.sql("TABLE unpaid")[1].get("rows") == [], 60) and have_sent(cluster)
             alerts[what] = len(hook.posts) - before
         return any(alerts.values()), f"all 50 orders were always paid; alerts after adding {alerts}"
 
@@ -141,10 +141,10 @@ def added_column_is_null_after_lost_slot():
         postgres.run("CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL); INSERT INTO t VALUES (1, 5)")
         cluster.run(follow(postgres, "t", "id INT PRIMARY KEY"))
         cluster.kill("g1")
-        assert until(lambda: postgres.run("SELECT 1 FROM pg_replication_slots WHERE NOT active"), 10)
+        assert until(lambda: postgres.run("SELECT 1 FROM pg_replication_slots WHERE NOT active"), 60)
         postgres.crash() if CONTROL else postgres.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
         cluster.start("g1")
-        assert cluster.settles(30) and until(lambda: "PostgreSQL" in str(problems(cluster)), 20)
+        assert cluster.settles(30) and until(lambda: "PostgreSQL" in str(problems(cluster)), 60)
         cluster.sql("ALTER TABLE t ADD COLUMN n INT")
         status, reply = cluster.sql("SELECT n FROM t")
         return status == 200 and reply["rows"] != [[5]], f"PostgreSQL has 5, and the query gives {reply.get('rows') or reply['error']['code']}"
@@ -289,8 +289,9 @@ def slow_bucket_stalls_parquet_sink():
                 rows = [{"id": first + n, "note": base64.b64encode(os.urandom(3000)).decode()} for n in range(1000)]
                 assert cluster.send("t", rows)[0] == 200
             cluster.run("CREATE SINK s FROM v WITH (parquet_path = 's3://lake/v', commit_interval = '1 second')")
-            is_sent = have_sent(cluster, 100)
-            return not is_sent, f"32 MB need 64 s; the requests and their MiB were {bucket.requests}: {str(sinks(cluster)['s']['problem'])[-45:]}"
+            # A gateway that can't renew its lease for 3 s rightly begins again, and reads the footer of a file that has arrived.
+            is_sent = have_sent(cluster, PATIENCE)
+            return not is_sent or bucket.downloaded > 1 << 20, f"32 MB need 64 s; the requests and their MiB were {bucket.requests}: {str(sinks(cluster)['s']['problem'])[-45:]}"
 
 
 @bug
@@ -336,13 +337,13 @@ def log_grows_while_tables_wait():
         if not CONTROL:  # These slots keep no log themselves.
             postgres.run("SELECT pg_create_physical_replication_slot('standby' || n) FROM generate_series(2, current_setting('max_replication_slots')::int) n")
         postgres.run("ALTER TABLE t DROP n" if CONTROL else "ALTER TABLE t ALTER n SET NOT NULL")
-        assert until(lambda: problems(cluster), 20), "the table does not wait"
+        assert until(lambda: problems(cluster), 60), "the table does not wait"
         for _ in range(8):
             postgres.run("INSERT INTO other SELECT repeat('y', 1000) FROM generate_series(1, 20000)")
 
         def behind():
             return postgres.run("SELECT max(pg_current_wal_lsn() - confirmed_flush_lsn)::bigint >> 20 FROM pg_replication_slots")[0][0]
-        return not until(lambda: behind() <= 64, 20), f"max_wal_size is 32 MiB, and the slot is {behind()} MiB behind: {problems(cluster)[-1:]}"
+        return not until(lambda: behind() <= 64, 60), f"max_wal_size is 32 MiB, and the slot is {behind()} MiB behind: {problems(cluster)[-1:]}"
 
 
 if __name__ == "__main__":

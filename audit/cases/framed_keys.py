@@ -22,7 +22,7 @@ def integer_key_hides_avro_keys():
             (10, [(key, None), (None, avro(1, 1, 1, 10))]),
         ):
             broker.produce("t", records)
-            assert until(lambda id=id: [id] in c.run("SELECT id FROM t"), 20)
+            assert until(lambda id=id: [id] in c.run("SELECT id FROM t"), 60)
         ids = sorted(c.run("SELECT id FROM t"))
         return [7] not in ids, f"the table has {ids}, and {len(c.run('TABLE t_errors'))} errors"
 

@@ -17,6 +17,7 @@ from admitted_rig import token
 from durability import Bucket, until_saved
 from handovers import freshet, old_cluster
 from promises import CLOCK_AHEAD
+from races import Outrun, doubling
 from rig import CHECKOUT, CONTROL, Cluster, bug, main, options, spawn, until
 
 DAY = 86_400
@@ -41,15 +42,15 @@ def add_gateway_ahead(cluster, seconds):
     time.sleep(3)
 
 
-def send_during_start(cluster, gateway_ahead, **how):
-    """Stops all nodes for 15 s, and starts the workers 3 s after the others. Gives the status of a batch that is sent in between."""
+def send_during_start(cluster, gateway_ahead, downtime=15, **how):
+    """Stops all nodes for the downtime, and starts the workers 3 s after the others. Gives the status of a batch that is sent in between."""
     for name in cluster.nodes:
         cluster.kill(name)
-    time.sleep(15)
+    time.sleep(downtime)
     cluster.start("c1")
     with clock_ahead(cluster, gateway_ahead):
         cluster.start("g1")
-    assert until(cluster.status, 20)
+    assert until(cluster.status, 60)
     time.sleep(2)
     statuses = []
     producer = spawn(lambda: statuses.append(cluster.send("t", [{"id": 1}], **how)[0]))
@@ -151,12 +152,16 @@ def gateway_ahead_stamps_its_own_time():
 
 
 @bug
-def gateway_behind_at_start_loses_rows():
+@doubling(15)
+def gateway_behind_at_start_loses_rows(seconds):
     """Only the gateway's clock is wrong, by a day behind. Until the new leader has settled the time, it stamps `DEFAULT now()` with
     the time of the last epoch before the downtime. The batch is acknowledged, and has already expired."""
     with Cluster(workers=2) as c:
-        c.run(f"{STAMPED} WITH (ttl_expiration_expression = $$at + INTERVAL '15 seconds'$$)")
-        status, rows = send_during_start(c, -DAY), c.run("SELECT id FROM t")
+        c.run(f"{STAMPED} WITH (ttl_expiration_expression = $$at + INTERVAL '{seconds} seconds'$$)")
+        back = time.time() + seconds
+        status, rows = send_during_start(c, -DAY, seconds), c.run("SELECT id FROM t")
+        if not rows and time.time() > back + seconds:
+            raise Outrun("a row with the right time may have expired too")
         return status == 200 and not rows, f"the batch got {status}, and at once the table has {rows}"
 
 

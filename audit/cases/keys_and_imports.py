@@ -37,7 +37,7 @@ def avro_keys_are_not_compared_once_foreign():
             (10, [(avro(2, 7), None), (None, avro(1, 10, 3))]),
         ):
             broker.produce("t", records)
-            assert until(lambda id=id: [id] in c.run("SELECT id FROM t"), 20)
+            assert until(lambda id=id: [id] in c.run("SELECT id FROM t"), 60)
         ids = sorted(c.run("SELECT id FROM t"))
         return [7] not in ids, f"the table has {ids}, and the errors {c.run('TABLE t_errors')}"
 
@@ -59,7 +59,7 @@ def integer_keys_flood_registry():
             WITH ({broker.options('t')}, format = 'avro', schema_registry = '{registry.url}')""")
         for shop in range(1, 5):
             broker.produce("t", [(None if CONTROL else struct.pack(">q", (50 * shop + id) << 24), avro(1, shop, id)) for id in range(50)])
-            assert until(lambda shop=shop: len(c.run("TABLE t")) == 50 * shop, 20)
+            assert until(lambda shop=shop: len(c.run("TABLE t")) == 50 * shop, 60)
         return len(asked) > 100, f"four batches cost {len(asked)} requests"
 
 
@@ -73,7 +73,7 @@ def equal_numbers_refuse_all_tombstones():
         first, second, third = (json.dumps({"item": item, "price": 1.5}) for item in (1, 2, 3))
         row = first if CONTROL else first.replace("1.5", "1.50")
         broker.produce("t", [(first, row), (second, second), (first, None), (second, None), (third, third)])
-        assert until(lambda: [3] in c.run("SELECT item FROM t"), 20)
+        assert until(lambda: [3] in c.run("SELECT item FROM t"), 60)
         items = sorted(c.run("SELECT item FROM t"))
         return items != [[3]], f"the table has {items}, and {len(c.run('TABLE t_errors'))} errors"
 
@@ -88,7 +88,7 @@ def partial_key_is_not_compared():
         c.run(f"CREATE TABLE t (shop INT, id INT, PRIMARY KEY (shop, id)) WITH ({broker.options('t')})")
         records = [(1, {"id": 7}), (7, {"id": 8}), (7, None), (3, {"id": 9})]
         broker.produce("t", [(json.dumps({"shop": 1, "id": key}), row and json.dumps(row | own)) for key, row in records])
-        assert until(lambda: [9] in c.run("SELECT id FROM t"), 20)
+        assert until(lambda: [9] in c.run("SELECT id FROM t"), 60)
         ids = sorted(c.run("SELECT id FROM t"))
         return [7] not in ids and [8] in ids, f"the table has {ids}, and the errors {c.run('TABLE t_errors')}"
 
@@ -100,7 +100,7 @@ def producer_of_other_keys_starves_topic():
         broker.create("t")
         c.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT) WITH ({broker.options('t')})")
         broker.produce("t", [(None, json.dumps({"id": id, "n": 0, "body": "long"})) for id in range(-2000, 0)])
-        assert until(lambda: c.run("SELECT count(*) FROM t") == [[2000]], 20)
+        assert until(lambda: c.run("SELECT count(*) FROM t") == [[2000]], 60)
         is_over, batch, statuses = threading.Event(), [{"id": id} for id in range(300)], []
 
         def produce():

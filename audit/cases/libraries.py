@@ -12,7 +12,7 @@ import subprocess
 import sys
 import time
 
-from rig import CHECKOUT, CONTROL, Cluster, bug, main, options, spawn, until
+from rig import CHECKOUT, CONTROL, PATIENCE, Cluster, bug, main, options, spawn, until
 
 sys.path.insert(0, str(CHECKOUT / "clients/python"))
 import freshet  # noqa: E402
@@ -53,12 +53,14 @@ def relay(cluster, reply_for=lambda reply: reply, bytes_per_second=None):
                 left = sum(int(line[15:]) for line in head if line.lower().startswith(b"content-length:"))
                 head = [line for line in head if not line.lower().startswith(b"connection:")]
                 far.sendall(b"\r\n".join([*head, b"Connection: close", b"", b""]))
+                due = time.time()
                 while left:
                     if not (piece := request.read(min(left, 16384))):
                         return
                     far.sendall(piece)
                     left -= len(piece)
-                    time.sleep(len(piece) / bytes_per_second if bytes_per_second else 0)
+                    due += len(piece) / bytes_per_second if bytes_per_second else 0
+                    time.sleep(max(0, due - time.time()))
                 if head:
                     near.sendall(reply_for(far.makefile("rb").read()))
             except OSError:
@@ -174,11 +176,11 @@ def clients_never_finish_on_slow_link():
         ended = node(cluster, f"""
             const rows = Array.from({{ length: 2500 }}, (_, id) => ({{ id, note: "x".repeat(10000) }}));
             await new freshet.Client(["{slow}"]).producer().send("ts", rows).catch(() => {{}});
-            console.log('["ts"]');""", timeout=110) or []
-        ended += ["py"] * until(lambda: python.poll() is not None, 30 if ended else 1)
+            console.log('["ts"]');""", timeout=PATIENCE) or []
+        ended += ["py"] * until(lambda: python.poll() is not None, 150 if ended else 1)
         python.kill()
         stored = cluster.run("SELECT (SELECT count(*) FROM py), (SELECT count(*) FROM ts)")[0]
-        return len(ended) < 2, f"25 MB need 36 s on the slow link; the sends that ended within 110 s are {ended}, and {stored} rows are stored"
+        return len(ended) < 2, f"25 MB need 36 s on the slow link; the sends that ended are {ended}, and {stored} rows are stored"
 
 
 def dbt(cluster, models, threads=4):

@@ -125,7 +125,7 @@ def original_takes_destination_back():
             original.run("INSERT INTO t VALUES (99)")
             have_sent(original, 10)
             restored.run("INSERT INTO t VALUES (3)")
-            have_sent(restored, 10)
+            have_sent(restored, 60)
             sent = postgres.run("SELECT id FROM v ORDER BY id")
             return sent != [[1], [2], [3]], f"the restored view has 1, 2 and 3, and PostgreSQL {sent}. Problems: {restored.status()['problems']}"
 

@@ -10,7 +10,7 @@ from functools import partial
 from time import sleep, time
 
 import psycopg
-from rig import CONTROL, Cluster, bug, main, spawn, until
+from rig import CONTROL, PATIENCE, Cluster, bug, main, spawn, until
 
 # The view is cheap until the row of `fuse` has a large size.
 COSTLY = """CREATE TABLE t (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT);
@@ -34,9 +34,13 @@ def trickle(cluster, batches):
         sleep(0.1)
 
 
+def until_caught_up(cluster):
+    """The backlog of `costly` takes as long as the cores need."""
+    assert until(lambda: cluster.sql("SELECT count(*) FROM costly")[0] == 200, PATIENCE), "the fork did not catch up"
+
+
 def until_merged(cluster):
-    """The backlog of `costly` takes as long as the cores need. The time for the merge begins after it."""
-    assert until(lambda: cluster.sql("SELECT count(*) FROM costly")[0] == 200, 300), "the fork did not catch up"
+    until_caught_up(cluster)
     assert until(lambda: not cluster.forked(), 40), "the fork was not merged back"
 
 
@@ -68,7 +72,8 @@ def delta_of_forked_view_lacks_rows():
         cluster.run(COSTLY)
         for thread in keep_fork_busy(cluster, 12, acks := []):
             thread.join()
-        assert cluster.run("SELECT count(*) FROM costly", timeout=60) == [[len(acks)]]
+        until_caught_up(cluster)
+        assert cluster.run("SELECT count(*) FROM costly") == [[len(acks)]]
         missed, snapshots = [], 0
         for after in acks[10:-10:len(acks) // 10]:
             got, end = set(), time() + 10

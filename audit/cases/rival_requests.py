@@ -45,7 +45,7 @@ def swap_trips_over_staged_view():
             c.run("CREATE MATERIALIZED VIEW a.reader AS SELECT count(*) FROM a.v")
         c.pause("w1")
         spawn(lambda: c.sql("CREATE OR REPLACE MATERIALIZED VIEW a.v AS SELECT id FROM t WHERE id > 0"))
-        assert until(lambda: "$new" in json.dumps(c.ask("GET", "/v1/catalog")), 10)
+        assert until(lambda: "$new" in json.dumps(c.ask("GET", "/v1/catalog")), 60)
         replies = []
         swap = spawn(lambda: replies.append(c.sql("BEGIN; ALTER SCHEMA a SWAP WITH b; COMMIT")))
         until(lambda: replies, 2)

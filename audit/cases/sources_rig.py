@@ -21,7 +21,7 @@ BATCH_BYTES_MAX = 256 << 10
 
 
 class Server:
-    """A subclass has `answer(request, size)`, which reads the request's body, and gives a status and a body."""
+    """A subclass has `answer(request, size)`, which reads the request's body, and gives a status, a body and any more headers."""
 
     rate = float("inf")  # In bytes a second.
 
@@ -32,9 +32,9 @@ class Server:
             protocol_version = "HTTP/1.1"
 
             def do_GET(self):
-                status, body = answer(self, int(self.headers["Content-Length"] or 0))
+                status, body, *headers = answer(self, int(self.headers["Content-Length"] or 0))
                 self.send_response(status)
-                for header in {"Content-Length": len(body), "ETag": '"1"', "Last-Modified": self.date_time_string()}.items():
+                for header in {"Content-Length": len(body), "ETag": '"1"', "Last-Modified": self.date_time_string(), **dict(headers)}.items():
                     self.send_header(*header)
                 self.end_headers()
                 for at in range(0, len(body) * (self.command != "HEAD"), 1 << 16):
@@ -60,6 +60,7 @@ class SlowBucket(Server):
 
     def __init__(self, rate):
         self.rate, self.objects, self.parts, self.requests = rate, {}, {}, []
+        self.downloaded = 0  # In bytes.
 
     def answer(self, request, size):
         (path, _, query), body, began = request.path.partition("?"), bytearray(), time.time()
@@ -84,7 +85,15 @@ class SlowBucket(Server):
                 return 412, b""
             self.objects[path] = body if request.command == "PUT" else b"".join(it for at, it in sorted(self.parts.items()) if at[0] == path)
             return 200, b'<CompleteMultipartUploadResult><ETag>"1"</ETag></CompleteMultipartUploadResult>'
-        return (200, self.objects[path]) if path in self.objects else (404, b"")
+        if path not in self.objects:
+            return 404, b""
+        whole = self.objects[path]
+        if not request.headers["Range"]:
+            self.downloaded += len(whole) * (request.command == "GET")
+            return 200, whole
+        first, last = map(int, request.headers["Range"].removeprefix("bytes=").split("-"))
+        self.downloaded += last + 1 - first
+        return 206, whole[first:last + 1], ("Content-Range", f"bytes {first}-{last}/{len(whole)}")
 
 
 class RelayedBroker(Broker):

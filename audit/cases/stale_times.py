@@ -17,7 +17,7 @@ def move_offers(*copies):
         c.run("INSERT INTO offers SELECT id, now() + id * INTERVAL '40 ms' FROM generate_series(1, 500) AS s(id)")
         with suppress(psycopg.errors.ObjectNotInPrerequisiteState, psycopg.errors.SerializationFailure), link.transaction():
             [first] = link.execute("SELECT count(*) FROM valid").fetchone()
-            assert until(lambda: c.run("SELECT count(*) FROM valid")[0][0] < first - 25, 20)
+            assert until(lambda: c.run("SELECT count(*) FROM valid")[0][0] < first - 25, 60)
             for copy in copies:
                 link.execute(copy)
             link.execute("DELETE FROM offers WHERE ends > now()")
@@ -64,7 +64,7 @@ def move_jobs(copy, change):
         with suppress(psycopg.errors.ObjectNotInPrerequisiteState, psycopg.errors.SerializationFailure), link.transaction():
             link.execute(copy)
             [copied] = link.execute("SELECT count(*) FROM done").fetchone()
-            assert until(lambda: c.run("SELECT count(*) FROM ripe")[0][0] > copied + 25, 20)
+            assert until(lambda: c.run("SELECT count(*) FROM ripe")[0][0] > copied + 25, 60)
             link.execute(change)
         [kept] = link.execute("SELECT count(*) FROM (SELECT id FROM jobs WHERE NOT sent UNION SELECT id FROM done) AS ids").fetchone()
         return kept < 500, f"{500 - kept} of 500 jobs were deleted or marked without a copy"

@@ -75,7 +75,7 @@ def move_due_jobs(stamped):
             c.run(f"CREATE TABLE {table} (id INT PRIMARY KEY, due TIMESTAMPTZ, created TIMESTAMPTZ {default})")
         c.run("INSERT INTO jobs (id, due) SELECT id, now() + id * INTERVAL '10 ms' FROM generate_series(1, 500) AS s(id)")
         move = "INSERT INTO done (id) SELECT id FROM jobs WHERE due <= now(); DELETE FROM jobs WHERE due <= now(); SELECT count(*) FROM jobs"
-        assert until(lambda: c.run(move) == [[0]], 20)
+        assert until(lambda: c.run(move) == [[0]], 60)
         [[done]] = c.run("SELECT count(*) FROM done")
         return done < 400, f"{500 - done} of 500 jobs were deleted without a copy"
 

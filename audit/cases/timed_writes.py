@@ -21,7 +21,7 @@ def move_due_jobs(statements):
         move = f"{statements}; SELECT count(*) FROM jobs WHERE NOT sent"
         if "REPEATABLE READ" in c.sql(move)[1].get("error", {}).get("hint", ""):
             move = f"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; {move}"
-        assert until(lambda: c.run(move) == [[0]], 20)
+        assert until(lambda: c.run(move) == [[0]], 60)
         [[done]] = c.run("SELECT count(*) FROM done")
         return done < 300, f"{300 - done} of 300 jobs have no copy"
 

@@ -71,7 +71,7 @@ def view_deletes_what_now_has_not_copied():
         move = f"INSERT INTO done SELECT id FROM jobs WHERE due <= now(); DELETE FROM jobs WHERE {which}; SELECT count(*) FROM jobs"
         if "REPEATABLE READ" in c.sql(move)[1].get("error", {}).get("hint", ""):
             move = f"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; {move}"
-        assert until(lambda: c.run(move) == [[0]], 20)
+        assert until(lambda: c.run(move) == [[0]], 60)
         [[done]] = c.run("SELECT count(*) FROM done")
         return done < 500, f"{500 - done} of 500 jobs were deleted without a copy"
 

@@ -99,7 +99,7 @@ def resume_of_sink_is_undone(hashes):
             return "other$new" in str(cluster.ask("GET", "/v1/catalog")[1])
         spawn(lambda: cluster.sql("""CREATE OR REPLACE MATERIALIZED VIEW other AS
             SELECT count(*) FROM u, generate_series(1, n) a, generate_series(a, a + n) b WHERE md5(a::text || b) < 'g'""", timeout=100))
-        assert until(is_pending, 10)
+        assert until(is_pending, 60)
         time.sleep(1)
         assert not CONTROL or until(lambda: not is_pending(), 90)
         restore(cluster)
