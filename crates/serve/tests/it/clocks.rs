@@ -22,7 +22,7 @@ async fn ping(cluster: &Cluster, hours: &[i64]) -> serde_json::Value {
 async fn problem(cluster: &Cluster, part: &str) -> String {
     let find = async {
         loop {
-            let problems = cluster.client(1).status().await.unwrap().problems;
+            let problems = cluster.status(1).await.problems;
             if let Some(problem) = problems.into_iter().find(|problem| problem.contains(part)) {
                 return problem;
             }
@@ -82,7 +82,7 @@ async fn a_batch_that_is_sent_again_is_told_of_its_late_rows_by_any_gateway() {
 }
 
 async fn connected(cluster: &Cluster, gateway: usize) {
-    while cluster.client(gateway).status().await.unwrap().state != "healthy" {
+    while cluster.status(gateway).await.state != "healthy" {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_client::{Client, Epoch};
+use freshet_client::{Client, Epoch, Status};
 use freshet_dataflow::Dataflow;
 use freshet_gateway::Options;
 use freshet_net::{Clock, Network};
@@ -70,13 +70,13 @@ impl Cluster {
             cluster.add_gateway(|_| {}).await;
         }
         for gateway in 0..2 {
-            while cluster.client(gateway).status().await.unwrap().state != "healthy" {
+            while cluster.status(gateway).await.state != "healthy" {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         }
         let made = cluster.sql(ddl).await;
         for gateway in 0..2 {
-            while cluster.client(gateway).status().await.unwrap().visible_epoch < made {
+            while cluster.status(gateway).await.visible_epoch < made {
                 tokio::time::sleep(Duration::from_millis(5)).await;
             }
         }
@@ -155,6 +155,11 @@ impl Cluster {
 
     pub fn client(&self, gateway: usize) -> Client {
         Client::new(&[self.gateways[gateway].to_string()], None).unwrap()
+    }
+
+    /// A [`Client`] would give up after 3 s, which a busy machine may take.
+    pub async fn status(&self, gateway: usize) -> Status {
+        serde_json::from_value(self.get(gateway, "/v1/status").await.1).unwrap()
     }
 
     /// A client of the second gateway, with a new token that may read these names.

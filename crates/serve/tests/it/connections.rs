@@ -113,7 +113,7 @@ async fn unreachable_pool_is_healthy() {
     let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
     let relay = cluster.add_relayed_worker("side").await;
     let until_side_is = async |state: &str| {
-        while !cluster.client(0).status().await.unwrap().pools.iter().any(|it| it.name == "side" && it.state == state) {
+        while !cluster.status(0).await.pools.iter().any(|it| it.name == "side" && it.state == state) {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
     };

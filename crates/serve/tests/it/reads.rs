@@ -82,7 +82,7 @@ async fn a_keyed_table_whose_twins_disagree_is_stopped_until_it_is_resumed() {
     uplink.sync().await.unwrap();
     // The table has one of the first numbers, and nothing has the others.
     (0..3).for_each(|id| uplink.report_disagreement(Failure::stopped(ViewId(id), Failure::REPLICAS_DISAGREE, "")));
-    while !cluster.client(0).status().await.unwrap().problems.concat().contains("disagree") {
+    while !cluster.status(0).await.problems.concat().contains("disagree") {
         sleep(Duration::from_millis(20)).await;
     }
     assert_eq!(cluster.refusal("TABLE t").await, "table_stopped");

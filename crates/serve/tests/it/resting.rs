@@ -47,7 +47,7 @@ async fn until_deleted(cluster: &Cluster, is_done: impl Fn(&[ObjectKey]) -> bool
 }
 
 async fn until_two_more_epochs(cluster: &Cluster) {
-    let visible = async || cluster.client(0).status().await.unwrap().visible_epoch;
+    let visible = async || cluster.status(0).await.visible_epoch;
     for _ in 0..2 {
         let before = visible().await;
         while visible().await == before {

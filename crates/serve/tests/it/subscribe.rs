@@ -143,7 +143,7 @@ async fn a_view_in_error_sends_its_error_and_then_a_snapshot_and_the_others_go_o
         (status, &selected["error"]["code"], &selected["error"]["message"]),
         (400, &error["code"], &error["message"])
     );
-    while cluster.client(0).status().await.unwrap().failing_views.is_empty() {
+    while cluster.status(0).await.failing_views.is_empty() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     let (_, status) = cluster.get(0, "/v1/status").await;
@@ -162,7 +162,7 @@ async fn a_view_in_error_sends_its_error_and_then_a_snapshot_and_the_others_go_o
     assert_eq!(cluster.select("SELECT * FROM v", healed).await, json!([[25]]));
     cluster.sql("INSERT INTO t VALUES (1)").await;
     assert_eq!(news(&mut live).await["views"]["v"]["put"], json!([[20]]));
-    while !cluster.client(0).status().await.unwrap().failing_views.is_empty() {
+    while !cluster.status(0).await.failing_views.is_empty() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }

@@ -463,7 +463,7 @@ async fn dead_gateway_halves_script() {
 async fn constant_waits_for_default_pool() {
     let cluster = start("").await;
     cluster.workers.iter().for_each(tokio::task::AbortHandle::abort);
-    while cluster.client(1).status().await.unwrap().workers.iter().any(|worker| worker.state != "down") {
+    while cluster.status(1).await.workers.iter().any(|worker| worker.state != "down") {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     assert_eq!(newest(&cluster, "SELECT 1").await, json!([[1]]));
