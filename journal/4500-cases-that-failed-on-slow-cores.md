@@ -16,7 +16,11 @@
 
 So do `costly_step_stops_view`, `sharer_of_dear_join`, `delta_of_forked_view_lacks_rows` and the restart in `history_outgrows_coordinator`. The slow link no longer adds up the lateness of its sleeps.
 
-**Other clocks.** `edit_during_replan_wedges` stood on starved cores, since results stood still for 25 s. Its 20 s are now a worker's CPU time, and a replan that does not end now fails it, where it used to pass after 90 s. `gateway_behind_at_start_loses_rows` doubles its lifetime and its downtime if it is outrun. `old_leader_deletes_new_cluster` needed each of 700 batches to be acknowledged within 3 s. The rig's `status()` gave up after 3 s, which raised a `KeyError` or read as "no forks", and now has the usual 30 s. Thirty-five waits of a case's set-up have 60 s in place of 10 to 20, and so have four waits for a result that the bug never gives.
+**Other clocks.** `edit_during_replan_wedges` stood on starved cores, since results stood still for 25 s. Its 20 s are now a worker's CPU time, and a replan that does not end now fails it, where it used to pass after 90 s. `gateway_behind_at_start_loses_rows` doubles its lifetime and its downtime if it is outrun. `old_leader_deletes_new_cluster` needed each of 700 batches to be acknowledged within 3 s. The rig's `status()` gave up after 3 s, which raised a `KeyError` or read as "no forks", and now has the usual 30 s. Thirty-five waits of a case's set-up have 60 s in place of 10 to 20, and so have five waits for a result that the bug never gives.
+
+**A verdict that left out a right answer.** `reply_names_later_epoch_than_its_rows` stood once on starved cores. A reply whose commit can't be read within 2 s [disowns its epoch](3951-a-reply-disowns-an-epoch-whose-rows-it-lacks.md), and the case took that for the bug. It now demands a snapshot for each reply that differs from its epoch, and also fails if a subscriber lacks a row. With a worker paused ten times, 8 of 30 replies differed, and all were disowned. It still stands on f4be3051.
+
+**The tests of `serve`.** They unwrapped a client's `status()`, which gives up after 3 s. With its process paused for 4 s at a time, `postgres::snapshot_loses_expired_rows` failed in 2 of 12 runs, both times there. They now ask without a limit.
 
 **Set apart.** These judge a time, or take minutes.
 

@@ -128,6 +128,12 @@ def reply_names_later_epoch_than_its_rows():
         stop.append(True)
         producer.join()
         wrong = [reply for reply in replies if len(reply["rows"]) != sum(epoch <= reply["epoch"] for epoch in acknowledged)]
+
+        def is_disowned(reply):
+            """So it is if the commit's epoch can't be read within 2 s."""
+            messages = cluster.subscribe({"views": "board", "after": reply["epoch"]})
+            return next(it for it in messages if it["type"] != "progress" or it["epoch"] > reply["epoch"])["type"] == "snapshot"
+        wrong = [reply for reply in wrong if not is_disowned(reply)]
         reply = (wrong or replies)[0]
         held = {row[0] for row in reply["rows"]}
         for message in cluster.subscribe({"views": "board", "after": reply["epoch"]}):
@@ -136,7 +142,7 @@ def reply_names_later_epoch_than_its_rows():
             if message["epoch"] >= acknowledged[-1]:
                 break
         lacking = sorted(set(range(len(acknowledged))) - held)
-        return bool(wrong), f"{len(wrong)} of 30 replies lack rows of their epoch, and a subscriber who goes on from one never gets {lacking}"
+        return bool(wrong or lacking), f"{len(wrong)} of 30 replies lack rows of their epoch, and a subscriber who goes on from one never gets {lacking}"
 
 
 @bug
