@@ -84,6 +84,7 @@ def deep_document_stops_appending_sink():
         problem = sinks(c)["s"]["problem"]
         pg.run("ALTER TABLE v ALTER j TYPE text")
         assert have_sent(c), "the remedy does not work"
+        assert not problem or "nested too deeply" in problem, problem
         return bool(problem), f"the sink's problem was {problem!r:.200}"
 
 

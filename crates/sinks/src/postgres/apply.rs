@@ -360,6 +360,26 @@ impl Staged<'_> {
         Ok(client.execute(&several, &[]).await? > 0)
     }
 
+    /// A view takes rows that its filter then hides, and no later deletion would find those. So many have been `written`.
+    async fn check_rows_are_shown(&self, client: &Client, written: i64) -> Result<()> {
+        let Staged { table, staging, .. } = self;
+        if !self.description.is_view {
+            return Ok(());
+        }
+        let lookups = self.unindexed_keys().map(|same_key| format!("true{same_key}")).chain([self.is_indexed_update()]);
+        let is_shown = lookups.map(|matches| format!("EXISTS (SELECT FROM {table} AS stored WHERE {matches})"));
+        let is_shown = Vec::from_iter(is_shown).join(" OR ");
+        let are_shown = format!(
+            "SELECT count(*) FILTER (WHERE {is_shown}) >= least(count(*), $1) FROM {staging} AS staged WHERE NOT is_deleted"
+        );
+        ensure!(
+            client.query_one(&are_shown, &[&written]).await?.try_get::<_, bool>(0)?,
+            "the view {table} would hide a row that the sink writes, so that no change could delete it. \
+             Take the filter off that view, or change that row. The sink then goes on"
+        );
+        Ok(())
+    }
+
     /// A sink has written at most one of the rows that a staged one matches. A unique index does not rule out others, since
     /// it covers neither NULL nor the tables that inherit from this one.
     async fn check_matches_are_single(&self, client: &Client) -> Result<()> {
@@ -423,6 +443,7 @@ impl<'a> Part<'a> {
         let moved = if self.colliding.is_empty() { Checksum::default() } else { next()? };
         let mut change = next()?;
         change.add(&moved, 1);
+        self.staged.check_rows_are_shown(client, change.rows).await?;
         let written = client.query_one(&format!("SELECT count(*) FROM {staging} WHERE NOT is_deleted"), &[]).await?;
         let skipped = (written.try_get::<_, i64>(0)? - change.rows).max(0);
         if skipped > 0 {

@@ -1,7 +1,7 @@
 //! What a receipt says about its table: which table it is, and a checksum of the rows that sinks have left in it.
 //!
 //! The checksum is kept up with each commit. The table is read whole and compared with it only where a name or a receipt
-//! proves too little: before all rows are deleted, and after the table's files have been replaced.
+//! proves too little: before all rows are deleted, and after the table's files or columns have been replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,6 +54,9 @@ pub struct Identity {
     files: BTreeSet<u32>,
     /// The type of each column, also of those that the view lacks.
     pub types: BTreeMap<String, String>,
+    /// The number of each column. One that is dropped and added again gets another, and loses its values within the same files.
+    #[serde(default)]
+    numbers: BTreeMap<String, i16>,
 }
 
 impl Identity {
@@ -62,8 +65,11 @@ impl Identity {
         self.oid == earlier.oid || self.receipts != earlier.receipts
     }
 
-    pub fn has_files_of(&self, earlier: &Identity) -> bool {
-        (&self.receipts, self.oid) == (&earlier.receipts, earlier.oid) && self.files.is_superset(&earlier.files)
+    /// Whether only a change to its rows can have taken a value out of one of its columns.
+    pub fn has_storage_of(&self, earlier: &Identity) -> bool {
+        (&self.receipts, self.oid) == (&earlier.receipts, earlier.oid)
+            && self.files.is_superset(&earlier.files)
+            && self.numbers.iter().all(|(name, number)| earlier.numbers.get(name).is_none_or(|old| old == number))
     }
 }
 
@@ -112,17 +118,19 @@ impl Description {
                     AND indpred IS NULL AND indexprs IS NULL AND (indisprimary OR key_count = 1))::text, \
                 (SELECT min(oid::regclass::text) FROM pg_inherits JOIN pg_class ON oid = inhrelid \
                     WHERE inhparent = to_regclass($1[1]) AND relname ~ '^freshet_long_keys_[0-9]+$'), \
-                EXISTS (SELECT FROM keys JOIN pg_class AS class ON oid = indrelid WHERE key_count = 1 AND NOT indisprimary \
+                EXISTS (SELECT FROM keys JOIN pg_class AS class ON oid = indrelid WHERE key_count = 1 \
                     AND relkind = 'r' AND NOT (relispartition OR relrowsecurity) \
                     AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = indrelid) \
                     AND NOT EXISTS (SELECT FROM pg_publication_tables \
                         WHERE tablename = relname AND to_regnamespace(quote_ident(schemaname)) = relnamespace)), \
-                EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($1[1]) AND relkind = 'v')";
+                EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($1[1]) AND relkind = 'v'), \
+                (SELECT json_object_agg(attname, attnum)::text FROM pg_attribute \
+                    WHERE attrelid = to_regclass($1[1]) AND attnum > 0 AND NOT attisdropped)";
         client.batch_execute(&format!("SELECT FROM {table} LIMIT 0")).await?;
         let row = client.query_one(&format!("{TREE} {DESCRIBE}"), &[&vec![table], &receipts]).await?;
         let files = BTreeSet::from_iter(row.try_get::<_, Vec<u32>>(2)?);
-        let types = serde_json::from_str(row.try_get(4)?)?;
-        let identity = Identity { receipts: row.try_get(0)?, oid: row.try_get(1)?, files, types };
+        let (types, numbers) = (serde_json::from_str(row.try_get(4)?)?, serde_json::from_str(row.try_get(12)?)?);
+        let identity = Identity { receipts: row.try_get(0)?, oid: row.try_get(1)?, files, types, numbers };
         let key: Vec<(String, Option<String>)> =
             serde_json::from_str(row.try_get::<_, Option<&str>>(8)?.unwrap_or("[]"))?;
         let has_rules: bool = row.try_get(7)?;

@@ -304,7 +304,7 @@ impl<'a> Table<'a> {
         );
         if self.key.is_none() {
             ensure!(identity.is_same_table(&recorded.identity), complaint);
-        } else if !identity.has_files_of(&recorded.identity) {
+        } else if !identity.has_storage_of(&recorded.identity) {
             let (mut as_recorded, all) = (self.hasher(), format!("TABLE {}", self.name));
             for Column { name, ty } in self.columns {
                 // Others can write to the receipts, and only the name of a type that fits is safe within a query.
@@ -368,10 +368,19 @@ impl<'a> Table<'a> {
         {
             let mut copy = pin!(client.copy_in(&format!("COPY {target} FROM STDIN")).await?);
             copy.send(Cursor::new(rows)).await?;
-            copy.finish().await?;
+            copy.finish().await.map_err(|error| self.explain(error))?;
         }
         self.has_staged = true;
         Ok(())
+    }
+
+    /// PostgreSQL's own message for a document that it can't parse speaks only of its stack.
+    fn explain(&self, error: tokio_postgres::Error) -> anyhow::Error {
+        if error.code() != Some(&SqlState::STATEMENT_TOO_COMPLEX) {
+            return error.into();
+        }
+        let remedy = "Make its column a text there, and the sink goes on";
+        anyhow::Error::from(error).context(format!("a document is nested too deeply for {}. {remedy}", self.name))
     }
 
     /// Tells whether the transaction has staged anything.
