@@ -43,10 +43,10 @@ RECONNECT_SPREAD_SECONDS = 0.8
 
 _LOG = logging.getLogger("freshet")
 _LATE = "behind the watermark, and are only in the table of late rows"
-# A gateway gives the first only once it knows that a batch's `seq` is unused, and the second before it reads the batch.
 # The most refused batches in a row that a producer notes. The cluster remembers each for ever.
 _NOTES_MAX = 64
 _NDJSON = "application/x-ndjson"
+# A gateway gives the first only once it knows that a batch's `seq` is unused, and the second before it reads the batch.
 _UNUSED_SEQ_STATUSES, _UNREAD_BATCH_STATUSES = (400, 404, 409, 413, 415), (401, 403)
 
 
@@ -265,7 +265,9 @@ class Producer:
         # A program that names its producer may send an earlier run's batches, which are known only by their numbers.
         self._may_replay = self._is_named
         # A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it.
-        self._unused_seq, self._unsent_notes = 0, set()
+        self._unused_seq = 0
+        # The notes of the batches that have been refused under one number, in their order.
+        self._refused_seq, self._unsent_notes = 0, []
         # After a fork, only the process that takes this lock first may replay.
         self._replay_claim = None
         self._client, self._turn = client, threading.Lock()
@@ -283,23 +285,26 @@ class Producer:
                 self._batch_id = random.SystemRandom().randrange(1, 2**63)
             elif self._in_doubt != batch:
                 raise Error("in_doubt", "The last batch may or may not have arrived.", "Send it again first.")
+            if self._refused_seq != self.seq:
+                self._refused_seq, self._unsent_notes = self.seq, []
             try:
+                self._check_number_is_free(batch)
                 ack = self._persist(batch, batch[2], _NDJSON)
             except Error as refusal:
                 ack = self._in_doubt and self._ask_if_stored(batch)
-                if self._is_named and not self._in_doubt and refusal.status != 409 and len(self._unsent_notes) < _NOTES_MAX:
-                    self._unsent_notes.add(self._note_of(batch))
+                if self._is_named and not self._in_doubt and refusal.status != 409:
+                    self._note_refusal(batch)
                 if not ack or self._was_refused_before(batch):
                     raise
             if ack["duplicate"] and batch[2] and not ack["rows"] and self._was_refused_before(batch):
                 # Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
                 raise self._send_aside(batch, (self.name, 2**53), batch[2], _NDJSON)
             if not ack["duplicate"] or self.seq == self._unused_seq:
-                if self._unsent_notes and self.seq == self._unused_seq:
-                    for note in self._unsent_notes - {self._note_of(batch)}:
+                for note in self._unsent_notes if self.seq == self._unused_seq else ():
+                    if note != self._note_of(batch):
                         self._send_aside(batch, (note, 1), b"", _NDJSON)
                 self._unused_seq = self.seq + 1
-            self.seq, self._in_doubt, self._unsent_notes = self.seq + 1, None, set()
+            self.seq, self._in_doubt, self._unsent_notes = self.seq + 1, None, []
         if "warning" in ack:
             _warn_once(table, ack["warning"])
         if "late_rows" in ack:
@@ -316,19 +321,47 @@ class Producer:
     def _replays(self) -> bool:
         return self._may_replay and self.seq != self._unused_seq
 
-    def _note_of(self, batch: tuple[str, bool, bytes]) -> str:
-        """The name whose one empty batch notes that this batch was refused, and another stored under the present number."""
+    def _note_of(self, batch: tuple[str, bool, bytes] | None) -> str:
+        """The name whose one empty batch notes that this batch was refused, and another stored under the present number.
+        `None` stands for all those that were too many to be noted."""
         return f"{self.name[:50]}:refused:{self.seq}:{zlib.crc32(repr((self.name, batch)).encode())}"
+
+    def _note_refusal(self, batch: tuple[str, bool, bytes]) -> None:
+        notes = self._unsent_notes
+        if len(notes) <= _NOTES_MAX and self._note_of(batch) not in notes:
+            notes.append(self._note_of(batch if len(notes) < _NOTES_MAX else None))
+
+    def _check_number_is_free(self, batch: tuple[str, bool, bytes]) -> None:
+        """A batch that was refused unread may be the one that an earlier run has stored under the present number."""
+        notes = self._unsent_notes
+        if self._in_doubt or not self._replays() or not notes or notes[0] == self._note_of(batch):
+            return
+        if not self._is_used(batch, (self.name, self.seq)):
+            self._unused_seq = self.seq
+            return
+        for note in itertools.takewhile(self._note_of(batch).__ne__, notes):
+            if note == self._note_of(None) or not self._is_used(batch, (note, 1)):
+                message = f"An earlier run has stored batch {self.seq}, which may be one that was just refused."
+                raise Error("in_doubt", message, "Send that again first, or start after it.")
 
     def _was_refused_before(self, batch: tuple[str, bool, bytes]) -> bool:
         """Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next."""
         if not self._replays():
             return False
-        if not (answer := self._send_aside(batch, (self._note_of(batch), 1), b"", "application/octet-stream")):
+        if self._is_used(batch, (self._note_of(batch), 1)):
             self._in_doubt = None
-        elif answer.code == "http_error" or answer.status not in _UNUSED_SEQ_STATUSES:
-            raise answer
-        return self._in_doubt is None
+            return True
+        if self._is_used(batch, (self._note_of(None), 1)):
+            message = f"An earlier run was refused too many batches before batch {self.seq} to tell whether this is one of them."
+            raise Error("in_doubt", message, "Start after that batch.")
+        return False
+
+    def _is_used(self, batch: tuple[str, bool, bytes], sender: tuple[str, int]) -> bool:
+        """Whether a batch is stored under that name and number. It asks by way of this batch's table."""
+        refusal = self._send_aside(batch, sender, b"", "application/octet-stream")
+        if refusal and (refusal.code == "http_error" or refusal.status not in _UNUSED_SEQ_STATUSES):
+            raise refusal
+        return not refusal
 
     def _send_aside(self, batch: tuple[str, bool, bytes], sender: tuple[str, int], body: bytes, content_type: str) -> Error | None:
         """Sends the body under another name and number, and gives the refusal if there is one."""

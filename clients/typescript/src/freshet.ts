@@ -7,6 +7,7 @@ const ACK_WAIT_MS = 15_000;
 const UPLOAD_BYTES_PER_MS_MIN = 64;
 /** The most refused batches in a row that a producer notes. The cluster remembers each for ever. */
 const NOTES_MAX = 64;
+const UNNOTED = "";
 const NDJSON = "application/x-ndjson";
 /** A gateway gives these only once it knows that a batch's `seq` is unused. */
 const UNUSED_SEQ_STATUSES = [400, 404, 409, 413, 415];
@@ -276,7 +277,9 @@ export class Producer {
   readonly #isNamed: boolean;
   /** A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it. */
   #unusedSeq = 0;
+  /** The notes of the batches that have been refused under one number, in their order. */
   readonly #unsentNotes = new Set<string>();
+  #refusedSeq = 0;
   readonly #warnings = new Set<string>();
 
   constructor(
@@ -342,12 +345,13 @@ export class Producer {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
     if (this.#inDoubt === null) this.#batchId = randomId();
-    const ack = await this.#persist(path, path + body, body, NDJSON).catch(async (refused) => {
+    if (this.#refusedSeq !== this.seq) this.#unsentNotes.clear();
+    this.#refusedSeq = this.seq;
+    const sent = this.#checkNumberIsFree(path, body).then(() => this.#persist(path, path + body, body, NDJSON));
+    const ack = await sent.catch(async (refused) => {
       // A batch without a format is a duplicate if its `seq` is used, and is otherwise refused.
       const stored = this.#inDoubt && (await this.#persist(path, path + body, "", "application/octet-stream").catch(() => null));
-      if (this.#isNamed && !this.#inDoubt && refused.status !== 409 && this.#unsentNotes.size < NOTES_MAX) {
-        this.#unsentNotes.add(this.#noteOf(path + body));
-      }
+      if (this.#isNamed && !this.#inDoubt && refused.status !== 409) this.#noteRefusal(path + body);
       if (!stored || (await this.#wasRefusedBefore(path, body))) throw refused;
       return { ...stored, rows: body.split("\n").length - 1 };
     });
@@ -369,20 +373,57 @@ export class Producer {
     return this.#isNamed && this.seq !== this.#unusedSeq;
   }
 
-  /** The name whose one empty batch notes that this batch was refused, and another stored under the present number. */
+  /**
+   * The name whose one empty batch notes that this batch was refused, and another stored under the present number.
+   * `UNNOTED` stands for all those that were too many to be noted.
+   */
   #noteOf(batch: string): string {
     let hash = 0x811c9dc5;
     for (const letter of this.name + batch) hash = Math.imul(hash ^ letter.codePointAt(0)!, 0x01000193) >>> 0;
     return `${this.name.slice(0, 50)}:refused:${this.seq}:${hash}`;
   }
 
+  #noteRefusal(batch: string): void {
+    const notes = this.#unsentNotes;
+    if (!notes.has(this.#noteOf(batch))) notes.add(this.#noteOf(notes.size < NOTES_MAX ? batch : UNNOTED));
+  }
+
+  /** A batch that was refused unread may be the one that an earlier run has stored under the present number. */
+  async #checkNumberIsFree(path: string, body: string): Promise<void> {
+    const notes = [...this.#unsentNotes];
+    if (this.#inDoubt !== null || !this.#replays || !notes.length || notes[0] === this.#noteOf(path + body)) return;
+    if (!(await this.#isUsed(path, this.name, this.seq))) {
+      this.#unusedSeq = this.seq;
+      return;
+    }
+    for (const note of notes) {
+      if (note === this.#noteOf(path + body)) return;
+      if (note === this.#noteOf(UNNOTED) || !(await this.#isUsed(path, note, 1))) {
+        const message = `An earlier run has stored batch ${this.seq}, which may be one that was just refused.`;
+        throw new FreshetError("in_doubt", message, "Send that again first, or start after it.");
+      }
+    }
+  }
+
   /** Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next. */
   async #wasRefusedBefore(path: string, body: string): Promise<boolean> {
     if (!this.#replays) return false;
-    const answer = await this.#sendAside(path, this.#noteOf(path + body), 1, "", "application/octet-stream");
-    if (!answer) this.#inDoubt = null;
-    else if (answer.code === "http_error" || !UNUSED_SEQ_STATUSES.includes(answer.status ?? 0)) throw answer;
-    return this.#inDoubt === null;
+    if (await this.#isUsed(path, this.#noteOf(path + body), 1)) {
+      this.#inDoubt = null;
+      return true;
+    }
+    if (await this.#isUsed(path, this.#noteOf(UNNOTED), 1)) {
+      const message = `An earlier run was refused too many batches before batch ${this.seq} to tell whether this is one of them.`;
+      throw new FreshetError("in_doubt", message, "Start after that batch.");
+    }
+    return false;
+  }
+
+  /** Whether a batch is stored under that name and number. It asks by way of this path's table. */
+  async #isUsed(path: string, producer: string, seq: number): Promise<boolean> {
+    const refusal = await this.#sendAside(path, producer, seq, "", "application/octet-stream");
+    if (refusal && (refusal.code === "http_error" || !UNUSED_SEQ_STATUSES.includes(refusal.status ?? 0))) throw refusal;
+    return !refusal;
   }
 
   /** Sends the body under another name and number, and gives the refusal if there is one. */
@@ -406,6 +447,7 @@ export class Producer {
     for (let silenceMs = ACK_WAIT_MS, began = Date.now(); ; ) {
       const query = new URLSearchParams({ producer: this.name, seq: `${this.seq}`, ...(!this.#replays && { batch: this.#batchId }) });
       const [doubtBefore, sentAt] = [this.#inDoubt, Date.now()];
+      this.#inDoubt = batch;
       try {
         return await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
       } catch (error) {
