@@ -74,6 +74,29 @@ def many_refused_updates_are_forgotten():
 
 
 @bug
+def record_of_no_row_leaves_outdated_value():
+    """A change whose key and value are both unreadable can't be told from a stray record, so its row keeps the old large value."""
+    with Broker() as broker, Cluster(workers=1) as c:
+        table = Changes(broker, c, "t", "debezium")
+        table.send([(1, "old", "1")])
+        table.send([(1, "new", None)], has_keys=False)
+        rows = table.send([(1, UNAVAILABLE, "2")])
+        return rows == [[1, "old", "2.0"]], f"the table has {rows}"
+
+
+@bug
+def refusal_before_upgrade_leaves_outdated_value():
+    """Format 3 did not note which rows had missed a record, so those keep their old large values."""
+    with Broker() as broker, old_cluster() as (c, upgrade):
+        table = Changes(broker, c, "t", "debezium")
+        table.send([(1, "old", "1")])
+        table.send([(1, "new", MISFIT)])
+        upgrade()
+        rows = table.send([(1, UNAVAILABLE, "2")])
+        return rows == [[1, "old", "2.0"]], f"the table has {rows}"
+
+
+@bug
 def upgraded_publications_split_transactions():
     """Format 3 gave each publication of one database a slot. After the upgrade, a view still shows parts of transactions."""
     tables = {"debits": "", "credits": ", postgres_publication = 'of_credits'", "fees": ", postgres_publication = 'of_fees'"}
