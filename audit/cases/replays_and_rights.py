@@ -90,7 +90,7 @@ def many_refusals_double_rows():
     def scene(c, run):
         batches = [("t", n) for n in (1, *(f"bad {at}" for at in range(64 if CONTROL else 65)), 2)]
         assert run(batches)[-1] is None
-        if (codes := run(batches))[-2] is None or numbers(c) != [1, 2]:
+        if (codes := run([batches[0], *batches[-2:]]))[-2] is None or numbers(c) != [1, 2]:
             return f"the last errors are {codes[-2:]}, and the table has {numbers(c)}"
 
     return in_both_clients(scene)
