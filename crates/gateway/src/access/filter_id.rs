@@ -22,14 +22,14 @@ impl Grant {
     pub(crate) fn row_filter_id(&self, catalog: &Catalog, source: Source) -> Option<RowFilterId> {
         let (claims, hasher) = (self.claims.as_ref()?, BuildHasherDefault::<DefaultHasher>::new());
         let folded = self.with_policy_inputs(PolicyInputs::Unread).row_filter(catalog, source);
-        // A policy can't be folded without the rows of its subqueries, so the claims that it names stand for it.
+        // A policy can't be folded without the rows of its subqueries, so all her claims stand for it. It can read
+        // one without naming it.
         let policies = catalog.policies.get(&source.into()).into_iter().flat_map(BTreeMap::values);
         let unfolded = Vec::from_iter(policies.filter(|policy| policy.has_subquery).map(|policy| &policy.condition));
-        let mut named: BTreeMap<String, serde_json::Value> = serde_json::from_str(&claims.json).unwrap_or_default();
-        named.retain(|claim, _| unfolded.iter().any(|condition| has_word(condition, claim)));
+        let read = (!unfolded.is_empty()).then(|| lasting_claims(&claims.json, &unfolded));
         let role = self.reader().filter(|_| !unfolded.is_empty()).map(|reader| reader.role);
         let subqueries = Vec::from_iter(self.policy_subqueries(catalog, [source]).into_iter().map(|it| it.plan));
-        let filter = hasher.hash_one((folded, subqueries, named, role));
+        let filter = hasher.hash_one((folded, subqueries, read, role));
         Some(RowFilterId {
             reader: hasher.hash_one((&claims.subject, source, catalog.defined_in(source.into()))),
             filter,
@@ -60,8 +60,7 @@ impl Grant {
     /// may have another text, than the live query that follows on from it.
     pub(crate) fn claims_id(&self, (source, sql): (Source, &str)) -> Option<RowFilterId> {
         let (claims, hasher) = (self.claims.as_ref()?, BuildHasherDefault::<DefaultHasher>::new());
-        let mut lasting: BTreeMap<String, serde_json::Value> = serde_json::from_str(&claims.json).unwrap_or_default();
-        lasting.retain(|claim, _| !RENEWED_CLAIMS.contains(&claim.as_str()) || has_word(sql, claim));
+        let lasting = lasting_claims(&claims.json, &[sql]);
         Some(RowFilterId { reader: hasher.hash_one((&claims.subject, source)), filter: hasher.hash_one(lasting) })
     }
 
@@ -74,6 +73,14 @@ impl Grant {
 fn share(uplink: &Uplink, id: RowFilterId, epoch: Epoch) {
     let sealed = uplink.cluster().at_or_after(epoch).filter(|at| at.epoch == epoch);
     sealed.into_iter().for_each(|at| uplink.share_filter_uses(&[id], at.time));
+}
+
+/// All claims but those that every renewal changes, unless some of the SQL names them.
+fn lasting_claims(json: &str, sql: &[impl AsRef<str>]) -> BTreeMap<String, serde_json::Value> {
+    let mut claims: BTreeMap<String, serde_json::Value> = serde_json::from_str(json).unwrap_or_default();
+    let is_named = |claim: &str| sql.iter().any(|it| has_word(it.as_ref(), claim));
+    claims.retain(|claim, _| !RENEWED_CLAIMS.contains(&claim.as_str()) || is_named(claim));
+    claims
 }
 
 fn has_word(text: &str, word: &str) -> bool {
