@@ -344,10 +344,13 @@ async fn a_difference_between_two_pools_stops_the_view_until_it_is_resumed() {
     client.sql("ALTER MATERIALIZED VIEW twice RESUME").await.unwrap();
     let news = other.fetch(&["twice".into()], Some(sent), std::time::Duration::from_secs(60)).await.unwrap();
     // Which of the two she gets depends on the age of her epoch.
-    assert!(
-        matches!(news[..], [freshet_client::Message::End { .. } | freshet_client::Message::Snapshot { .. }]),
-        "{news:?}"
-    );
+    let news = match &news[..] {
+        [freshet_client::Message::End { error: Some(error), .. }] if error.code == "view_resumed" => {
+            other.fetch(&["twice".into()], None, std::time::Duration::from_secs(60)).await.unwrap()
+        }
+        _ => news,
+    };
+    assert!(matches!(news[..], [freshet_client::Message::Snapshot { .. }]), "{news:?}");
     until("the problem's end", async || client.status().await.unwrap().problems.is_empty()).await;
 }
 
