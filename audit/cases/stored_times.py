@@ -56,6 +56,16 @@ def fetched_milliseconds_replace_rows():
 
 
 @bug
+def second_of_day_replaces_rows():
+    """A client makes a short key from `now()`, which does not look like a time. Each insert replaces the one before in silence."""
+    def write(link, n):
+        [now] = link.execute(f"SELECT {NOW}").fetchone()
+        link.execute("INSERT INTO t VALUES (%s, %s)", [now.hour * 3600 + now.minute * 60 + now.second, n])
+
+    return loses_rows("CREATE TABLE t (second INT PRIMARY KEY, n INT)", write)
+
+
+@bug
 def fetched_now_in_copy_replaces_rows():
     """A loader stamps each COPY with the very `now()` that it has fetched. Each replaces the one before in silence."""
     def write(link, n):

@@ -21,8 +21,6 @@ use crate::Result;
 use crate::ingest::encode_keys;
 use crate::rest::reads_now;
 
-/// The seconds since 1970 have so many digits, and no usual spelling of a moment has fewer.
-const MOMENT_DIGITS_MIN: usize = 10;
 /// Of any zone, in microseconds.
 const OFFSET_MAX: u64 = 16 * 3600 * 1_000_000;
 
@@ -32,6 +30,7 @@ pub(super) struct Stale {
     has_used_now: bool,
     stored: Columns,
     in_keys: BTreeSet<TableId>,
+    /// The client can make any key from it.
     is_with_client: bool,
 }
 
@@ -100,16 +99,14 @@ impl Session {
     ) -> Result<()> {
         self.note_stored(table, write).await?;
         let stale = &self.transaction.stale;
-        let (is_in_key, is_with_client) = (stale.in_keys.contains(&write.table), stale.is_with_client);
-        let is_suspect = is_plain_insert(running, write) && (is_in_key || is_with_client || stamped.is_some());
+        let may_be_stale = stale.is_with_client || stale.in_keys.contains(&write.table);
+        let is_suspect = is_plain_insert(running, write) && (may_be_stale || stamped.is_some());
         let Some(own) = self.transaction.tables.get(&write.table).filter(|_| is_suspect).cloned() else {
             return Ok(());
         };
         let (of_table, batches, stamped) = (table.clone(), batches.to_vec(), stamped.map(|it| it.keys.clone()));
         let replaces = move || {
-            let suspects = keys_with(&of_table, &batches, |_, ty, value| {
-                is_in_key || is_with_client && could_be_moment(ty, value)
-            });
+            let suspects = keys_with(&of_table, &batches, |_, _, _| may_be_stale);
             Ok(suspects.iter().chain(stamped.iter().flatten()).any(|key| own.has_row(key)))
         };
         if !running.compute(replaces).await? {
@@ -156,12 +153,6 @@ fn keys_with(table: &Table, batches: &[Batch], test: impl Fn(usize, Type, &Value
         found.extend(keys.iter().enumerate().filter(|(row, _)| passes(*row)).map(|(_, key)| Box::from(key)));
     }
     found
-}
-
-/// A client may send a time back as a number or within a text.
-fn could_be_moment(ty: Type, value: &Value) -> bool {
-    let digits = || freshet_scalar::print(value, ty).bytes().filter(u8::is_ascii_digit).count();
-    matches!(ty, Type::Time | Type::Interval) || ty != Type::Uuid && digits() >= MOMENT_DIGITS_MIN
 }
 
 /// Whether the value is a time from `first` to `last`, on the clocks of any zone if it is a local one.
