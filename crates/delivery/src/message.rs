@@ -62,7 +62,11 @@ pub enum Reason {
 
 impl From<Failure> for Reason {
     fn from(failure: Failure) -> Reason {
-        if failure.code == "view_dropped" { Reason::ViewDropped } else { Reason::ViewFailed(failure.into()) }
+        match failure.code.as_str() {
+            "view_dropped" => Reason::ViewDropped,
+            "forbidden" => Reason::Unauthorized,
+            _ => Reason::ViewFailed(failure.into()),
+        }
     }
 }
 

@@ -116,7 +116,8 @@ async fn a_revoke_under_either_name_ends_the_subscription_to_a_renamed_view() {
     cluster.sql("REVOKE SELECT ON prod.wall FROM ann; REVOKE SELECT ON prod.board FROM bob").await;
     cluster.sql("INSERT INTO loads VALUES (8, 'ann', 1), (9, 'bob', 1)").await;
     for screen in &mut screens {
-        assert_eq!(news(screen).await["type"], "end");
+        let end = news(screen).await;
+        assert_eq!([&end["type"], &end["reason"]], ["end", "unauthorized"]);
     }
     assert_eq!(cluster.refusal("REVOKE SELECT ON prod.board FROM bob").await, "undefined_table");
 }
