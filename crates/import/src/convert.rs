@@ -15,6 +15,8 @@
 use freshet_coordinator::Ledger;
 use freshet_format3 as old;
 use freshet_plan::Catalog;
+use freshet_protocol::Epoch;
+use freshet_protocol::disowned::Disowned;
 use freshet_protocol::index::Index;
 use freshet_protocol::stop::{Onset, StoppedSince};
 use freshet_protocol::work::Page;
@@ -52,10 +54,12 @@ pub fn complete_catalog(mut catalog: Catalog) -> Result<Catalog> {
 }
 
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
-    let mut tree = Tree::of(old);
+    let mut tree = Tree::of(&with_dated_backlogs(old.clone()));
     tree.edit("Table", |table| table.add("ahead_since", NONE))?;
-    tree.edit("Ledger", |ledger| ledger.add("disowned", crate::tree::EMPTY))?;
-    tree.edit("Ledger", |ledger| ledger.add("abandoned_before", freshet_protocol::Epoch(0)))?;
+    // An earlier release may have sent other rows for an epoch, or spelled their keys otherwise.
+    let disowned = old.recent.back().map(|newest| Disowned::up_to(Epoch(newest.epoch.0))).unwrap_or_default();
+    tree.edit("Ledger", |ledger| ledger.add("disowned", &disowned))?;
+    tree.edit("Ledger", |ledger| ledger.add("abandoned_before", Epoch(0)))?;
     tree.edit("Work", |work| work.add("may_rest", true))?;
     tree.edit("Work", |work| work.add("held_since", Vec::<()>::new()))?;
     // `rewrite` fills it in.
@@ -70,6 +74,18 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
         Ok(since)
     })?;
     tree.into_type()
+}
+
+/// Format 3 does not say when a stopped table's batches were sealed. They enter its history at the newest epoch, since the
+/// history may have versions up to there.
+fn with_dated_backlogs(mut ledger: old::log::Ledger) -> old::log::Ledger {
+    let date =
+        ledger.recent.back().map(|it| old::epochs::Replayed { sealed: it.time, is_retained: true, epoch: it.epoch });
+    for backlog in ledger.replicas.0.values_mut().flat_map(|replica| replica.held.0.values_mut()) {
+        let given = backlog.fed.iter_mut().chain(&mut backlog.passed).map(|(_, input)| input);
+        given.chain(&mut backlog.waiting).for_each(|input| input.replayed = date);
+    }
+    ledger
 }
 
 pub fn page(old: &old::epochs::Page) -> Result<Page> {
@@ -89,10 +105,11 @@ pub fn identity(old: &freshet_format2::identity::Identity) -> Result<Identity> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::time::UNIX_EPOCH;
 
     use super::*;
-    use crate::samples::{all_convert, is_encoded_alike};
+    use crate::samples::{all_convert, is_encoded_alike, samples};
 
     #[test]
     fn every_catalog_is_converted() {
@@ -107,6 +124,31 @@ mod tests {
     #[test]
     fn every_ledger_is_converted() {
         all_convert(ledger);
+    }
+
+    /// Each with its newest epoch.
+    fn imported_ledgers() -> impl Iterator<Item = (Ledger, Epoch)> {
+        let imported = samples(2000).map(|old| ledger(&old).unwrap());
+        imported.filter_map(|it| it.recent.back().map(|newest| newest.epoch).map(|newest| (it, newest)))
+    }
+
+    #[test]
+    fn upgrade_respells_subscribers_keys() {
+        let view = freshet_protocol::results::Source::View(freshet_protocol::ViewId(1));
+        let reachable = imported_ledgers().filter(|(_, newest)| newest.0 < u64::MAX / 2);
+        let doubts =
+            reachable.map(|(it, newest)| [newest, newest.next()].map(|at| it.disowned.has_doubt(at, view, false)));
+        assert_eq!(BTreeSet::from_iter(doubts), [[true, false]].into());
+    }
+
+    #[test]
+    fn upgraded_held_batch_enters_history_late() {
+        let mut are_dated = BTreeSet::new();
+        for (ledger, newest) in imported_ledgers() {
+            let inputs = ledger.replicas.0.values().flat_map(|replica| replica.held.inputs());
+            are_dated.extend(inputs.map(|input| input.replayed.is_some_and(|date| date.epoch == newest)));
+        }
+        assert_eq!(are_dated, [true].into());
     }
 
     #[test]

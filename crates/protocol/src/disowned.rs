@@ -32,6 +32,11 @@ impl Disowned {
         Disowned(doubts.into_iter().map(|doubt| (epoch, doubt)).collect())
     }
 
+    /// Puts this epoch and all before it beyond the horizon. The one later epoch that marks it costs a needless snapshot.
+    pub fn up_to(epoch: Epoch) -> Disowned {
+        Disowned::new(Epoch(epoch.0.saturating_add(1 + EPOCHS_KEPT)), [Doubt::Everything])
+    }
+
     pub fn add(&mut self, more: &Disowned) {
         self.0.extend(&more.0);
         self.0 = self.0.split_off(&(self.horizon(), Doubt::Everything));
