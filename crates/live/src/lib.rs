@@ -18,6 +18,7 @@ mod evaluator;
 mod page;
 mod query;
 mod stage;
+mod ties;
 
 pub use arrangement::{Arrangement, ArrangementKey, Probe};
 pub use evaluator::{Evaluator, Stall};

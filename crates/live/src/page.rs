@@ -1,7 +1,7 @@
 //! `ORDER BY .. LIMIT .. OFFSET` over a window: the rows that sort up to a bound, which are a few more than the page needs.
 //!
 //! A change beyond the bound is of no concern. If too many rows leave the window, the page can't be known from it, and
-//! the query is loaded again. Ties break on the whole row, as in a view.
+//! the query is loaded again. Ties break on the whole row, which [`crate::ties`] has narrowed.
 
 use std::collections::BTreeMap;
 

@@ -13,6 +13,7 @@ use crate::arrangement::Probe;
 use crate::conditions;
 use crate::page::Paging;
 use crate::stage::Stage;
+use crate::ties::with_ties_of_view;
 
 /// An expression with more nodes than this is not light.
 const LIGHT_NODES_MAX: usize = 100;
@@ -127,7 +128,8 @@ impl Query {
         }
         let visible = Visible { conditions: builder.conditions.clone(), is_partial: !builder.stages.is_empty() };
         let (layout, mut lookup) = (RowLayout::new(&types), Lookup::default());
-        let (last_steps, below) = stateless_steps(plan);
+        let narrowed = with_ties_of_view(plan);
+        let (last_steps, below) = stateless_steps(&narrowed);
         let (first_stages, body) = match &below.op {
             _ if reads(below, source) => (builder.add(&last_steps, source), Body::Rows),
             Op::TopN(top @ TopN { counting: Counting::Rows, .. })
@@ -242,16 +244,8 @@ impl Query {
     }
 
     /// Its lookup, with the limit only if that is sure to leave all rows from which a view of its plan would pick.
-    pub fn into_sufficient_lookup(self, plan: &Plan) -> Lookup {
-        let (mut lookup, (above, below)) = (self.lookup, stateless_steps(plan));
-        // A view breaks ties only by the columns that it shows.
-        let shows_first = match above[..] {
-            [Plan { op: Op::Project(exprs), .. }] => exprs.iter().any(|expr| expr.as_column() == Some(0)),
-            _ => above.is_empty(),
-        };
-        if let (Op::TopN(top), false) = (&below.op, shows_first) {
-            lookup.order.truncate(top.order.len());
-        }
+    pub fn into_sufficient_lookup(self) -> Lookup {
+        let mut lookup = self.lookup;
         if lookup.order.is_empty() || self.first_stages.iter().any(Stage::drops_rows) {
             lookup.limit = None;
         }
@@ -322,12 +316,17 @@ impl Builder {
             Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first })
         };
         let mut order: Vec<SortColumn> = top.order.iter().map_while(sort_column).collect();
-        // Ties break on the row, whose first column is mostly a key. With it, many rows that tie need not all be held.
-        if let (Some(Some(first)), true) = (self.origins.first(), order.len() == top.order.len())
-            && input[0].has_one_form()
-            && order.iter().all(|sort| sort.column != *first)
-        {
-            order.push(SortColumn::ascending(*first));
+        if order.len() < top.order.len() {
+            return order;
+        }
+        // Ties break on the row. The source's first column is mostly a key, so up to it, rows that tie need not all be held.
+        for (origin, ty) in self.origins.iter().zip(input) {
+            let is_new = |column: &usize| order.iter().all(|sort| sort.column != *column);
+            let Some(column) = origin.filter(|column| ty.has_one_form() && is_new(column)) else { break };
+            order.push(SortColumn::ascending(column));
+            if column == 0 {
+                break;
+            }
         }
         order
     }

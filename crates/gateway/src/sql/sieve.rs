@@ -13,7 +13,7 @@ use super::select::{Input, source, sources};
 pub(super) fn sieve(plan: &Plan, input: &Input) -> Sieve {
     let lookup = if sources(plan).len() == 1 {
         let columns = Vec::from_iter(input.types.iter().map(|&ty| Column { name: String::new(), ty }));
-        Query::new(plan, input.source, &columns, None).into_sufficient_lookup(plan)
+        Query::new(plan, input.source, &columns, None).into_sufficient_lookup()
     } else {
         common_lookup(plan, input.source, &input.visible)
     };

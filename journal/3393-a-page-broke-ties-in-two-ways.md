@@ -1,0 +1,15 @@
+# 3393: A page broke ties in two ways
+
+**Found by.** An independent test that compared followed queries, snapshots, `SELECT`s and views over random rows. Its cases are `index_changes_tied_page` and `followed_select_keeps_tied_row`.
+
+**How it showed.** `SELECT name FROM t WHERE desk = 7 ORDER BY late LIMIT 1` gave one row by a scan and another through an index. A client that followed the query on from the `SELECT`'s epoch got the deltas of the other page, and kept a deleted row for good.
+
+**Cause.** The dataflow drops the columns that nothing reads, and breaks ties by the rest. A live query's page, which also answers lookups, broke them by the whole row of its source. A scan's sieve knew of the difference and worked around it, and nothing else did.
+
+**Options.** A key at the end of every such order would settle all ties, but would change the plans and the rows of stored views. So the page follows the view.
+
+**Fix.** `live/src/ties.rs` narrows a page's rows to the columns that are read, in their order. The source's first column follows them. It decides only between rows that look alike, and keeps the window small. The sieve's special case is gone.
+
+**Cost.** A live query holds all rows that tie in its order and in its leading columns, if the next column that it shows is a float, a plain `numeric` or another type with several spellings of one value.
+
+**Tests.** The two cases, and `pages_of_some_columns_differ`, which compares 28 pages in each way.
