@@ -31,7 +31,7 @@ pub struct LiveSelect {
     pub relations: Vec<Relation>,
     /// The name by which the SQL reads the first of them, if that has been renamed since.
     pub vacated_name: Option<String>,
-    /// Whether the subscriber's own query asks for her claims, so that another JWT may get another plan.
+    /// Whether the subscriber's own query asks for her claims or her name, so that another JWT may get another plan.
     pub reads_claims: bool,
 }
 

@@ -49,6 +49,7 @@ const UNREPORTED: &[(&str, &str, Rule)] = &[
     ("max_identifier_length", "63", Rule::Fixed(&[])),
     ("max_index_keys", "32", Rule::Fixed(&[])),
     ("role", "none", Rule::Fixed(&["freshet"])),
+    ("row_security", "on", Rule::Switch),
     ("search_path", "\"$user\", public", Rule::Any),
     ("server_version_num", "150000", Rule::Fixed(&[])),
     ("statement_timeout", "0", Rule::Milliseconds),
@@ -71,7 +72,6 @@ const HARMLESS: &[(&str, &str, Rule)] = &[
     ("max_parallel_workers_per_gather", "0", Rule::Any),
     ("plan_cache_mode", "auto", Rule::Any),
     ("random_page_cost", "4", Rule::Any),
-    ("row_security", "on", Rule::Switch),
     ("synchronize_seqscans", "on", Rule::Switch),
     ("synchronous_commit", "on", Rule::Any),
     ("transaction_timeout", "0", Rule::Fixed(&[])),
@@ -432,6 +432,11 @@ impl Settings {
             None => written.to_ascii_lowercase(),
         };
         freshet_plan::SearchPath(self.value("search_path").split(',').map(str::trim).map(name).collect())
+    }
+
+    /// Whether a statement may run although a policy filters its rows.
+    pub fn allows_policies(&self) -> bool {
+        self.value("row_security") == "on"
     }
 
     /// Whether the transaction's isolation level is `REPEATABLE READ`.

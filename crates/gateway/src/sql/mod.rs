@@ -380,6 +380,9 @@ impl Session {
             running.compute(move || in_session(&grant, settings, times, bind)).await?;
         self.lend_now(running, schema, &command, own_time.is_none());
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
+            if !self.settings.allows_policies() {
+                rights::refuse_policies(&self.grant, schema.catalog(), plan, &named)?;
+            }
             // A materialized view that the transaction has made is not bound again, and may read any time.
             self.check_history(schema, plan, latest_past <= own_time && self.transaction.ddl.is_none())?;
             self.check_readable(schema, plan, &named).await?;

@@ -250,7 +250,7 @@ impl Templates {
 impl Session {
     /// The rows of a point query. `None` if the statement must be run in the general way.
     pub async fn point_query(&mut self, sql: &str, parameters: &[Parameter]) -> Option<Rows> {
-        if !self.transaction.is_empty() {
+        if !self.transaction.is_empty() || !self.settings.allows_policies() {
             return None;
         }
         let parts =

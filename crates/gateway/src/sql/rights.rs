@@ -1,6 +1,6 @@
 //! What a statement needs of a token. It is judged by its plan, so a view that only names a query hides nothing.
 
-use freshet_plan::{Catalog, Plan};
+use freshet_plan::{Catalog, Plan, Relation};
 use freshet_protocol::results::Source;
 use freshet_sql::{Command, Write};
 
@@ -18,6 +18,16 @@ pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Res
         Command::Define | Command::Explain(_) | Command::ShowSinks => grant.may_administer(),
         Command::Nothing => Ok(()),
     }
+}
+
+/// For a session with `row_security = off`, such as `pg_dump`'s, which would rather fail than miss rows.
+pub(super) fn refuse_policies(grant: &Grant, catalog: &Catalog, plan: &Plan, named: &[Relation]) -> Result<()> {
+    let mut read = sources(plan).into_iter().map(|(source, _)| source.into()).chain(named.iter().copied());
+    let Some(relation) = read.find(|it| grant.reader().is_some() && catalog.is_protected(*it)) else { return Ok(()) };
+    let message =
+        format!("query would be affected by row-level security policy for \"{}\"", catalog.describe(relation).0);
+    Err(Error::new(Kind::Forbidden, "forbidden", message)
+        .hint("Use an administrator's token, or SET row_security = on."))
 }
 
 /// `ON CONFLICT` reads the table that it writes. It would take a hidden row for none, and overwrite it. So would a write

@@ -30,7 +30,8 @@ pub fn row_formula(catalog: &Catalog, id: TableId, column: Option<usize>, writte
     let vars: Vec<Var> = table.columns.iter().map(|column| context.var(column.ty)).collect();
     context.declare(Relation::Table(id), &vars);
     let names = table.columns.iter().map(|column| column.name.clone());
-    bind(&context, Scope::new(Some(catalog.split_name(&table.name).1), names, &vars), written, |binder| match column {
+    let scope = Scope::new(Some(catalog.split_name(&table.name).1), names, &vars).without_dropped();
+    bind(&context, scope, written, |binder| match column {
         Some(column) => assign(binder.expr_near(written, table.columns[column].ty)?, table, column),
         None => binder.condition(written),
     })

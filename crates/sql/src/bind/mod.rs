@@ -98,6 +98,8 @@ pub struct Binder<'a> {
     any_reader: Option<Var>,
     /// The subqueries that a policy's condition has had so far.
     policy_subqueries: Vec<crate::LiveSelect>,
+    /// The reader's values of those, by the variables that stand for them.
+    policy_members: std::collections::BTreeMap<usize, Vec<Expr>>,
     /// In a default, what the first call of `gen_random_uuid()` stands for.
     random_uuid: Option<Var>,
 }
@@ -221,6 +223,7 @@ impl<'a> Binder<'a> {
             is_policy: false,
             any_reader: None,
             policy_subqueries: Vec::new(),
+            policy_members: Default::default(),
             random_uuid: None,
         }
     }

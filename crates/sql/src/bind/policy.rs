@@ -1,7 +1,11 @@
 //! Binds row policies for one reader. The reader's claims become constants, so the result is a plain condition on one
 //! row. So do the values of an `IN (SELECT ..)`, which the caller reads beforehand.
 
-use freshet_plan::{Catalog, Expr, Function, Op, Policy, Reader, Relation, SearchPath, Type, Value};
+use std::collections::BTreeMap;
+
+use freshet_plan::{
+    Catalog, Comparison, Expr, ExprKind, Function, Op, Policy, Reader, Relation, SearchPath, Type, Value,
+};
 use freshet_protocol::results::Source;
 use freshet_scalar::{self as scalar, Zone};
 use sqlparser::ast;
@@ -98,8 +102,11 @@ pub fn bind_policy(
         ..Binder::new(&context, &find, Parameters::Given(&[]))
     };
     let written = parse_expression(&policy.condition)?;
-    binder.within(scope, |binder| {
+    binder.within(scope.without_dropped(), |binder| {
         let condition = scalar::in_time_zone(&Zone::stored(&policy.time_zone), || binder.condition(&written))?;
+        let condition = with_members(condition, &binder.policy_members);
+        let is_listed = condition.columns().iter().all(|var| !binder.policy_members.contains_key(var));
+        crate::error::refuse(!is_listed, "IN (SELECT ..) of this type in a policy")?;
         let condition = scalar::fold(condition);
         if !binder.level().attachments.is_empty() {
             return Err(Error::unsupported("the time, or a subquery other than IN (SELECT ..), in a policy")
@@ -113,7 +120,8 @@ pub fn bind_policy(
 }
 
 impl Binder<'_> {
-    /// Binds `value [NOT] IN (SELECT ..)` in a policy, as a comparison with the reader's values of that subquery.
+    /// Binds `value [NOT] IN (SELECT ..)` in a policy, as a comparison with a variable that stands for the subquery's column.
+    /// A list of constants would be compared in other types. [`with_members`] puts the reader's values in at the end.
     pub(super) fn membership(&mut self, value: &ast::Expr, query: &ast::Query, negated: bool) -> Result<Expr> {
         let (value, subquery) = (self.expr(value)?, self.policy_subquery(query)?);
         let ty = subquery.columns[0].ty;
@@ -122,14 +130,11 @@ impl Binder<'_> {
                 (Some(reader), _) => vec![Expr::call(Function::Cast, vec![reader.expr()], ty); 2],
                 (None, values) => values.into_iter().flatten().map(|it| Expr::literal(it.clone(), ty)).collect(),
             };
+        let member = self.context.var(ty);
+        self.context.declared.borrow_mut().extend(subquery.declared.get(&0).map(|it| (member.id, *it)));
         self.policy_subqueries.push(subquery);
-        // A column stands for the values, since a constant text would take any type.
-        let value = scalar::unify(vec![value, Expr::column(0, ty)])?.swap_remove(0);
-        let mut args = vec![value];
-        for item in listed {
-            args.push(if ty == args[0].ty { item } else { scalar::fold(scalar::cast(item, args[0].ty)?) });
-        }
-        let is_among = if args.len() > 1 { Expr::call(Function::In, args, Type::Bool) } else { boolean(false) };
+        self.policy_members.insert(member.id, listed);
+        let is_among = scalar::binary("=", value, member.expr())?;
         Ok(if negated { not(is_among) } else { is_among })
     }
 
@@ -156,12 +161,13 @@ impl Binder<'_> {
         }
         self.mentions.append(&mut binder.mentions);
         let columns = bound.columns();
+        let declared = context.declared(&bound.outputs[0]).map(|it| (0, it)).into_iter().collect();
         let plan = crate::optimize::optimize(&context, bound.rel, bound.outputs)?.plan;
         Ok(LiveSelect {
             plan,
             source,
             columns,
-            declared: [].into(),
+            declared,
             key: None,
             relations: vec![source.into()],
             vacated_name: None,
@@ -173,7 +179,10 @@ impl Binder<'_> {
     pub(super) fn reader_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
         let Some(reader) = self.context.reader else { return Ok(None) };
         match (name, args) {
-            ("current_user" | "session_user" | "user" | "current_role", []) if self.is_policy => {
+            ("current_user" | "session_user" | "user" | "current_role", [])
+                if self.is_policy || reader.obeys_policies() =>
+            {
+                self.context.reads_claims.set(true);
                 Ok(Some(self.any_reader.map_or_else(|| text(reader.role), Var::expr)))
             }
             ("current_setting", [setting] | [setting, _]) if is_claims_setting(setting) => {
@@ -183,6 +192,21 @@ impl Binder<'_> {
             ("current_setting", _) if self.is_policy => Err(Error::unsupported("another setting in a policy")
                 .hint(format!("A client could change it. Only '{CLAIMS_SETTING}' comes from her JWT."))),
             _ => Ok(None),
+        }
+    }
+}
+
+/// Turns each comparison with a variable that stands for a subquery into one with the list of its values.
+fn with_members(mut expr: Expr, members: &BTreeMap<usize, Vec<Expr>>) -> Expr {
+    let ExprKind::Call(function, args) = &mut expr.kind else { return expr };
+    *args = std::mem::take(args).into_iter().map(|arg| with_members(arg, members)).collect();
+    let (Function::Compare(Comparison::Eq), [value, member]) = (function, &args[..]) else { return expr };
+    match member.columns().iter().find_map(|var| members.get(var)) {
+        None => expr,
+        Some(listed) if listed.is_empty() => boolean(false),
+        Some(listed) => {
+            let items = listed.iter().map(|item| scalar::fold(member.substitute(&|_, _| item.clone())));
+            Expr::call(Function::In, [value.clone()].into_iter().chain(items).collect(), Type::Bool)
         }
     }
 }

@@ -47,6 +47,12 @@ impl Scope {
         Self { columns: names.into_iter().zip(vars).map(named).collect(), ..Self::default() }
     }
 
+    /// A dropped column has no name, and its values must stay out of reach, also of `table.*` and of the whole row.
+    pub fn without_dropped(mut self) -> Self {
+        self.columns.retain(|column| !column.name.is_empty());
+        self
+    }
+
     /// What `*` or `table.*` stands for.
     pub fn all(&self, table: Option<&str>) -> impl Iterator<Item = &Named> {
         self.columns.iter().filter(move |column| match table {

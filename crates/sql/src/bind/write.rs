@@ -187,14 +187,12 @@ impl<'a> Binder<'a> {
         let is_invalid = is_invalid(table, &Vec::from_iter(new.iter().map(|it| it.expr())));
         let (mut rel, is_new) =
             (rel.join(JoinKind::Left, existing.rel, on), or(vec![is_null(old[key[0]].expr()), is_invalid]));
-        let mut scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
+        let scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
             Some(alias),
             existing.names,
             &old,
         ))?;
-        // A dropped column has no name, and its values must stay out of reach, also of `table.*`.
-        scope.columns.retain(|column| !column.name.is_empty());
-        self.within(scope, |binder| {
+        self.within(scope.without_dropped(), |binder| {
             let mut is_changed = boolean(false);
             if let OnConflictAction::DoUpdate(update) = &conflict.action {
                 let before = binder.context.uses_met();

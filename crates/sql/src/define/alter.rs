@@ -50,7 +50,8 @@ impl Definer<'_> {
                     if *if_exists && is_missing {
                         false
                     } else {
-                        self.drop_column(id, name, *cascade).map(|()| true)?
+                        self.dropping_from(&[relation].into(), |this| this.drop_column(id, name, *cascade))
+                            .map(|()| true)?
                     }
                 }
                 (Action::SetDefault(column, default), Relation::Table(id)) => {

@@ -88,6 +88,8 @@ pub struct Definer<'a> {
     refilled: BTreeSet<TableId>,
     /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
     cascaded: BTreeSet<Relation>,
+    /// The policies of each relation that read a table or a column which has been dropped.
+    bereft_policies: BTreeMap<Relation, BTreeSet<String>>,
     /// The views that the present statement has dropped or replaced.
     removed_views: BTreeMap<ViewId, View>,
     /// The queries that the statements themselves have given to views, by the views' names.
@@ -143,6 +145,7 @@ impl<'a> Definer<'a> {
             truncated: BTreeMap::new(),
             refilled: BTreeSet::new(),
             cascaded: BTreeSet::new(),
+            bereft_policies: BTreeMap::new(),
             removed_views: BTreeMap::new(),
             written_queries: BTreeMap::new(),
         }
@@ -164,7 +167,7 @@ impl<'a> Definer<'a> {
                 self.to_resume.is_empty() || statements.len() == 1,
                 "RESUME CASCADE can't be sent with other DDL, and neither can RESUME of a view that is behind in its fork",
             )?;
-            policy::check_policies(self.catalog)?;
+            self.check_policies()?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
             if let Some(before) = before {
@@ -448,9 +451,10 @@ impl<'a> Definer<'a> {
             }
         }
         self.cascaded.extend(doomed.iter().filter(|_| cascade));
-        for relation in doomed.iter() {
-            self.remove(*relation);
-        }
+        self.dropping_from(&doomed, |this| {
+            doomed.iter().for_each(|relation| this.remove(*relation));
+            Ok(())
+        })?;
         let forgotten = self.catalog.dropped.len().saturating_sub(DROPPED_MAX);
         self.catalog.dropped.drain(..forgotten);
         Ok(!doomed.is_empty())

@@ -1,5 +1,7 @@
 //! `CREATE POLICY`, `ALTER POLICY` and `DROP POLICY`.
 
+use std::collections::BTreeSet;
+
 use freshet_plan::{Catalog, Policy, Reader, Relation};
 
 use super::Definer;
@@ -57,6 +59,9 @@ impl Definer<'_> {
             policy.has_subquery = !bound.subqueries.is_empty();
             policy.condition = self.with_whole_names(&policy.condition, bound.mentions);
         }
+        if statement.condition(sent.sql()).is_some() || new.is_none() {
+            self.bereft_policies.entry(relation).or_default().remove(name);
+        }
         if new.as_ref() == self.catalog.policies.get(&relation).and_then(|policies| policies.get(name)) {
             return Ok(false);
         }
@@ -73,9 +78,59 @@ impl Definer<'_> {
     /// Moves the policies and the comments of a relation to the relation that replaces it.
     pub(super) fn pass_policies(&mut self, old: Relation, new: Relation) {
         self.pass_comments(old, new);
+        if let Some(names) = self.bereft_policies.remove(&old) {
+            self.bereft_policies.insert(new, names);
+        }
         if let Some(policies) = self.catalog.policies.remove(&old) {
             self.catalog.policies.insert(new, policies);
         }
+    }
+
+    /// Drops something of these relations, and notes the policies that read it.
+    pub(super) fn dropping_from<T>(
+        &mut self,
+        relations: &BTreeSet<Relation>,
+        drop: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let binds = |catalog: &Catalog, (relation, name): &(Relation, String)| {
+            let policy = catalog.policies.get(relation)?.get(name)?;
+            Some(policy_condition(catalog, *relation, policy, Reader::default()).is_ok())
+        };
+        let mut sound = Vec::new();
+        if relations.iter().any(|relation| matches!(relation, Relation::Table(_))) {
+            for (relation, policies) in &self.catalog.policies {
+                let concerned = policies.iter().filter(|(_, it)| it.has_subquery || relations.contains(relation));
+                sound.extend(concerned.map(|(name, _)| (*relation, name.clone())));
+            }
+        }
+        sound.retain(|policy| binds(self.catalog, policy) == Some(true));
+        let outcome = drop(self)?;
+        for (relation, name) in sound.into_iter().filter(|policy| binds(self.catalog, policy) == Some(false)) {
+            self.bereft_policies.entry(relation).or_default().insert(name);
+        }
+        Ok(outcome)
+    }
+
+    /// Fails unless every policy still reads what it was written for. This runs after all DDL, so a request may drop or
+    /// rewrite a policy after what it reads.
+    pub(super) fn check_policies(&self) -> Result<()> {
+        for (relation, policies) in &self.catalog.policies {
+            let exists = self.catalog.defined_in(*relation).is_some();
+            assert!(exists, "what takes the place of {relation:?} must get its policies");
+            for (name, policy) in policies {
+                policy_condition(self.catalog, *relation, policy, Reader::default())
+                    .map_err(|error| Error { message: format!("{} (in policy \"{name}\")", error.message), ..error })?;
+                // It would read a new table or column of that name, which is empty.
+                if self.bereft_policies.get(relation).is_some_and(|names| names.contains(name)) {
+                    return Err(Condition::DEPENDENT_OBJECTS
+                        .error(format!("cannot drop a table or a column that policy \"{name}\" reads"))
+                        .hint(
+                            "Drop the policy too, or give it its condition again with ALTER POLICY after the drop.",
+                        ));
+                }
+            }
+        }
+        Ok(())
     }
 
     fn check_protectable(&self, relation: Relation, name: &str) -> Result<()> {
@@ -92,17 +147,4 @@ impl Definer<'_> {
             .error(format!("\"{name}\" is neither a materialized view nor a keyed table"))
             .hint("Put the policy on what it reads, or on a materialized view of it."))
     }
-}
-
-/// Fails unless every policy still binds. This runs after all DDL, so that no statement can remove a column that a
-/// policy reads.
-pub fn check_policies(catalog: &Catalog) -> Result<()> {
-    for (relation, policies) in &catalog.policies {
-        assert!(catalog.defined_in(*relation).is_some(), "what takes the place of {relation:?} must get its policies");
-        for (name, policy) in policies {
-            policy_condition(catalog, *relation, policy, Reader::default())
-                .map_err(|error| Error { message: format!("{} (in policy \"{name}\")", error.message), ..error })?;
-        }
-    }
-    Ok(())
 }

@@ -1,0 +1,11 @@
+# 3394: A policy read a dropped table's namesake
+
+**Found by.** An independent test of policies, as `policys_table_is_dropped_and_made_again` and `policys_column_is_dropped_and_added_again`.
+
+**How it showed.** One request dropped a table that a policy read, and made another of that name. It was accepted, the policy read the empty table, and with `NOT IN` it passed the hidden rows. A column that was dropped and added again did the same.
+
+**Cause.** Policies were only bound again at the end of the request, by their text.
+
+**Fix.** Each drop of a table or a column notes the policies that bound before it and do not after it. The request fails with 2BP01 unless it then drops those, or gives them a condition again. Refusing at the drop itself would have refused requests that drop the policy or its table later, which work today.
+
+**Tests.** The two cases.

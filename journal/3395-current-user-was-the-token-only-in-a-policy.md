@@ -1,0 +1,12 @@
+# 3395: current_user was the token only in a policy
+
+**Found by.** An independent test of policies, as `current_user_is_not_the_token`.
+
+**How it showed.** Under the manual's own policy, `owner = current_user`, a token's `SELECT .. WHERE owner = current_user` found nothing, and her `DELETE .. WHERE owner <> current_user` deleted her own rows.
+
+**Cause.** Outside a policy it was the constant `freshet`, for the sake of the system catalog.
+
+**Fix.** In a statement or a live query it is the name of the token, unless that is an administrator's. It counts as reading her claims, so a JWT that names another token resumes with a snapshot. The system catalog's one user follows, since it is defined by `current_user`.
+A materialized view, a default and a check are planned once for all users, and keep `freshet`. The differences from PostgreSQL say so.
+
+**Test.** The case.
