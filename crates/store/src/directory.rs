@@ -128,11 +128,11 @@ impl Directory {
 
     async fn blocking<T: Send + 'static>(
         &self,
-        threads: &FileThreads,
+        threads: &'static FileThreads,
         work: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = Arc::clone(&self.0);
-        let outcome = threads.serve(async { tokio::task::spawn_blocking(move || work(&shared)).await }).await?;
+        let outcome = threads.run(move || work(&shared)).await?;
         outcome.map_err(|error| Error::Generic { store: "directory", source: error.into() })
     }
 }
