@@ -64,7 +64,7 @@ impl Upgrade {
         found.check_runnable(identity).await?;
         let Some(format) = format else { return Ok(None) };
         let (store, cluster) = (&found.store, found.store.cluster_id());
-        store.keep_bookmark_in(move || cache_folder(cluster)).await;
+        store.consult_bookmark_in(move || cache_folder(cluster)).await;
         let import = async {
             if has_leader(store, format).await {
                 return Err(ImportError::Running(location.to_owned()));

@@ -92,9 +92,21 @@ impl Store {
         _ = self.0.bookmark.set(Bookmark { found, newest, updates, trouble });
     }
 
+    /// For a command that only compares the log with a coordinator's bookmark, and can do without.
+    pub async fn consult_bookmark_in(&self, folder: impl FnOnce() -> PathBuf + Send + 'static) {
+        self.keep_bookmark_in(folder).await;
+        if let Some(why) = self.why_no_bookmark() {
+            tracing::warn!("the --cache can't be opened ({why}), so this would not notice an older copy of the store");
+        }
+    }
+
+    fn why_no_bookmark(&self) -> Option<String> {
+        self.0.bookmark.get()?.trouble.lock().expect("noting can't panic").clone()
+    }
+
     /// Why the bookmark is not being kept, in words for the operator of the coordinator of this name.
     pub fn bookmark_trouble(&self, name: &str) -> Option<String> {
-        let why = self.0.bookmark.get()?.trouble.lock().expect("noting can't panic").clone()?;
+        let why = self.why_no_bookmark()?;
         Some(format!(
             "coordinator {name} can't note where the log ends ({why}), so it would not notice an older copy of the store. \
              Restart it with a --cache that it can write, and that outlasts a restart"

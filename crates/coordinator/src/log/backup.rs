@@ -127,9 +127,9 @@ pub async fn back_up(
         }
         // The bookmark is that of the original, which a backup or a copy in another place may well be behind.
         if let Some(identity) = source.identity.clone()
-            && source.check_runnable(identity).await.is_ok()
+            && matches!(source.check_runnable(identity).await, Ok(()) | Err(OpenError::IdentityLost(_)))
         {
-            source.store.keep_bookmark_in(move || cache_folder(cluster)).await;
+            source.store.consult_bookmark_in(move || cache_folder(cluster)).await;
         }
         extend_backup(&usual_config(), &source.store, &backup.store).await
     })
