@@ -36,4 +36,4 @@ So do `costly_step_stops_view`, `sharer_of_dear_join`, `delta_of_forked_view_lac
 
 **A wrong guess.** A store in memory did not speed `long_outage_wedges_cluster` up.
 
-**What is left.** At times the virtual machine lost a third to a half of the cores' time to its host, and everything on them took twenty times as long. Nodes then rightly gave up on one another, and any case could fail with status 503.
+**The worst slowdowns were the product's.** [4501](4501-a-thread-for-each-entry-of-the-log.md) has them. With that mended, one of 608 cases failed in a run with 16 at once. In `read_sees_part_of_epoch` two equally starved workers were relieved in turn, four times in 140 s, so one large epoch took over its 180 s. Each turn finished a step. That is not mended, and the cases of `steps.py` now wait for `PATIENCE`.

@@ -13,7 +13,7 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
-from rig import NO_ANSWER, Cluster, bug, main, options, spawn, until
+from rig import NO_ANSWER, PATIENCE, Cluster, bug, main, options, spawn, until
 
 MOVES = 120_000
 WORKER = {"worker": ["--memory", "32MiB", "--view-cpu-limit", "1h"]}
@@ -65,7 +65,7 @@ class Scene:
 
     def catch_up(self, view: str = "counted", cluster: Cluster | None = None) -> None:
         cluster = cluster or self.cluster
-        assert until(lambda: cluster.sql(f"SELECT * FROM {view}")[0] == 200, 180), f"{view} stands still: {cluster.status()}"
+        assert until(lambda: cluster.sql(f"SELECT * FROM {view}")[0] == 200, PATIENCE), f"{view} stands still: {cluster.status()}"
         self.answers.append((view, self.writes[-1][0], cluster.run(f"SELECT * FROM {view}"), MOVES))
 
     def query(self, text: str) -> None:
@@ -145,7 +145,7 @@ def through(*events: Callable[[Scene], object]) -> tuple[bool, str]:
         for number, event in enumerate(events):
             steps = cluster.log("w1").count("step=")
             (scene.edit_port, scene.rewrite_moves)[number % 2]()
-            assert until(lambda steps=steps: cluster.log("w1").count("step=") >= steps + 2, 120), "the epoch has too few steps"
+            assert until(lambda steps=steps: cluster.log("w1").count("step=") >= steps + 2, PATIENCE), "the epoch has too few steps"
             event(scene)
             scene.catch_up()
         return scene.verdict()
@@ -173,12 +173,12 @@ def statement_between_steps_changes_answer() -> tuple[bool, str]:
     """So does a change of the catalog."""
 
     def create_and_drop(scene: Scene) -> None:
-        scene.cluster.run("DROP MATERIALIZED VIEW spare", timeout=200)
-        scene.cluster.run("CREATE MATERIALIZED VIEW again AS SELECT edit, batch, count(id) FROM named GROUP BY 1, 2", timeout=200)
+        scene.cluster.run("DROP MATERIALIZED VIEW spare", timeout=PATIENCE)
+        scene.cluster.run("CREATE MATERIALIZED VIEW again AS SELECT edit, batch, count(id) FROM named GROUP BY 1, 2", timeout=PATIENCE)
         scene.catch_up("again")
 
     def alter(scene: Scene) -> None:
-        scene.cluster.run("ALTER TABLE moves ADD COLUMN note TEXT; ALTER TABLE pings SET (retention = '2 seconds')", timeout=200)
+        scene.cluster.run("ALTER TABLE moves ADD COLUMN note TEXT; ALTER TABLE pings SET (retention = '2 seconds')", timeout=PATIENCE)
         scene.cluster.restart("w2")
         scene.catch_up("again")
 
@@ -201,9 +201,9 @@ def copy_between_steps_changes_answer() -> tuple[bool, str]:
 
     def add_pool(scene: Scene) -> None:
         scene.cluster.add("worker", "s1", "--pool", "side")
-        assert scene.cluster.settles(180)
+        assert scene.cluster.settles(PATIENCE)
         query = "SELECT edit, batch, count(*) FROM moves JOIN ports p ON p.id = port GROUP BY 1, 2"
-        scene.cluster.run(f"CREATE MATERIALIZED VIEW aside WITH (pool = 'side') AS {query}", timeout=200)
+        scene.cluster.run(f"CREATE MATERIALIZED VIEW aside WITH (pool = 'side') AS {query}", timeout=PATIENCE)
         scene.catch_up("aside")
 
     return through(back_up, add_pool, lambda scene: scene.catch_up("aside"))
