@@ -53,7 +53,7 @@ def resumed_subscriber_misses_rows(retires_old_pool=True):
         stop.set()
         writer.join()
         assert None not in written.values(), "a batch was refused"
-        cluster.run("SELECT * FROM reader")
+        cluster.run("SELECT * FROM reader", timeout=200)
         last = max(written.values())
 
         def truth(epoch):
