@@ -296,7 +296,7 @@ class Producer:
                     self._note_refusal(batch)
                 if not ack or self._was_refused_before(batch):
                     raise
-            if ack["duplicate"] and batch[2] and not ack["rows"] and self._was_refused_before(batch):
+            if ack["duplicate"] and not ack["rows"] and self._was_refused_before(batch):
                 # Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
                 raise self._send_aside(batch, (self.name, 2**53), batch[2], _NDJSON)
             if not ack["duplicate"] or self.seq == self._unused_seq:

@@ -355,7 +355,7 @@ export class Producer {
       if (!stored || (await this.#wasRefusedBefore(path, body))) throw refused;
       return { ...stored, rows: body.split("\n").length - 1 };
     });
-    if (ack.duplicate && body && !ack.rows && (await this.#wasRefusedBefore(path, body))) {
+    if (ack.duplicate && !ack.rows && (await this.#wasRefusedBefore(path, body))) {
       // Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
       throw await this.#sendAside(path, this.name, Number.MAX_SAFE_INTEGER, body, NDJSON);
     }
@@ -451,7 +451,11 @@ export class Producer {
       try {
         return await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
       } catch (error) {
-        if (!(error instanceof FreshetError)) throw error;
+        if (!(error instanceof FreshetError)) {
+          // The function that gives the token has failed, so nothing was sent.
+          this.#inDoubt = doubtBefore;
+          throw error;
+        }
         const status = error.code === "http_error" ? 0 : (error.status ?? 0);
         this.#inDoubt = UNUSED_SEQ_STATUSES.includes(status) ? null : UNREAD_BATCH_STATUSES.includes(status) ? doubtBefore : batch;
         if (UNUSED_SEQ_STATUSES.includes(status)) {

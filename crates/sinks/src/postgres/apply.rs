@@ -369,11 +369,13 @@ impl Staged<'_> {
         let lookups = self.unindexed_keys().map(|same_key| format!("true{same_key}")).chain([self.is_indexed_update()]);
         let is_shown = lookups.map(|matches| format!("EXISTS (SELECT FROM {table} AS stored WHERE {matches})"));
         let is_shown = Vec::from_iter(is_shown).join(" OR ");
-        let are_shown = format!(
-            "SELECT count(*) FILTER (WHERE {is_shown}) >= least(count(*), $1) FROM {staging} AS staged WHERE NOT is_deleted"
+        let hidden = format!(
+            "SELECT pg_catalog.json_build_array(least(count(*), {written}) - count(*) FILTER (WHERE {is_shown})) \
+             FROM {staging} AS staged WHERE NOT is_deleted"
         );
+        // The filter must see the settings that a deletion has.
         ensure!(
-            client.query_one(&are_shown, &[&written]).await?.try_get::<_, bool>(0)?,
+            read_sums(client, &as_any_writer(&hidden)).await?.concat().iter().all(|hidden| *hidden <= Some(0)),
             "the view {table} would hide a row that the sink writes, so that no change could delete it. \
              Take the filter off that view, or change that row. The sink then goes on"
         );

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use freshet_plan::Column;
 use postgres_protocol::escape::escape_identifier;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
@@ -65,11 +66,12 @@ impl Identity {
         self.oid == earlier.oid || self.receipts != earlier.receipts
     }
 
-    /// Whether only a change to its rows can have taken a value out of one of its columns.
-    pub fn has_storage_of(&self, earlier: &Identity) -> bool {
+    /// Whether only a change to its rows can have taken a value out of one of these columns.
+    pub fn has_storage_of(&self, earlier: &Identity, columns: &[Column]) -> bool {
+        let is_same = |name| earlier.numbers.get(name).is_none_or(|old| self.numbers.get(name) == Some(old));
         (&self.receipts, self.oid) == (&earlier.receipts, earlier.oid)
             && self.files.is_superset(&earlier.files)
-            && self.numbers.iter().all(|(name, number)| earlier.numbers.get(name).is_none_or(|old| old == number))
+            && columns.iter().map(|column| &column.name).all(is_same)
     }
 }
 

@@ -304,7 +304,7 @@ impl<'a> Table<'a> {
         );
         if self.key.is_none() {
             ensure!(identity.is_same_table(&recorded.identity), complaint);
-        } else if !identity.has_storage_of(&recorded.identity) {
+        } else if !identity.has_storage_of(&recorded.identity, self.columns) {
             let (mut as_recorded, all) = (self.hasher(), format!("TABLE {}", self.name));
             for Column { name, ty } in self.columns {
                 // Others can write to the receipts, and only the name of a type that fits is safe within a query.

@@ -1,0 +1,51 @@
+"""Harmless tables at which a sink to PostgreSQL waits, and a lost column that it misses. CONTROL=1 leaves each trigger out."""
+
+from connectors_rig import Postgres
+from rig import CONTROL, Cluster, bug, main
+from sink_tables import problem_after, start_sink
+
+
+def follows_view(definition, migration="SELECT"):
+    """The sink's problem, and its rows, after an insertion, the migration and a deletion."""
+    with Postgres() as pg, Cluster(workers=1) as c:
+        pg.run(definition)
+        start_sink(c, pg, "id INT PRIMARY KEY, n INT")
+        problem = problem_after(c, "INSERT INTO t VALUES (1, 7), (2, 8)")
+        pg.run(migration)
+        problem = problem or problem_after(c, "DELETE FROM t WHERE id = 2")
+        return problem, pg.run("SELECT id, n FROM v WHERE id < 100 ORDER BY id")
+
+
+def verdict(stands, problem, rows):
+    return stands, f"the table has {rows}, and the sink's problem is {problem!r:.200}"
+
+
+@bug
+def view_in_local_time_stops_sink():
+    """The view shows every row to every session of its database. The sink looks in UTC, and takes its rows for hidden."""
+    problem, rows = follows_view(f"""ALTER DATABASE postgres SET timezone = '{'UTC' if CONTROL else 'Europe/Berlin'}';
+        CREATE TABLE stored (id INT UNIQUE, n INT, valid_from TIMESTAMP DEFAULT now());
+        CREATE VIEW v AS SELECT id, n FROM stored WHERE valid_from <= now()""")
+    return verdict(rows != [[1, 7]], problem, rows)
+
+
+@bug
+def users_replaced_column_stops_sink():
+    """The user has a row of her own in the table, and replaces a column of her own, which the sink never writes."""
+    change = "ADD remark JSONB" if CONTROL else "DROP note, ADD note JSONB"
+    problem, rows = follows_view("CREATE TABLE v (id INT UNIQUE, n INT, note TEXT)", f"INSERT INTO v VALUES (100); ALTER TABLE v {change}")
+    return verdict(rows != [[1, 7]], problem, rows)
+
+
+@bug
+def column_replaced_behind_view_stays_null():
+    """The column is replaced in the table behind a view, whose own columns keep their numbers."""
+    view = "CREATE OR REPLACE VIEW v AS SELECT id, n FROM stored"
+    copy = "UPDATE stored SET n = old;" * CONTROL
+    migration = f"ALTER TABLE stored RENAME n TO old; ALTER TABLE stored ADD n INT; {copy} {view}; ALTER TABLE stored DROP old"
+    problem, rows = follows_view(f"CREATE TABLE stored (id INT UNIQUE, n INT); {view}", migration)
+    return verdict(not problem and rows != [[1, 7]], problem, rows)
+
+
+if __name__ == "__main__":
+    main()

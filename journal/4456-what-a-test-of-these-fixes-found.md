@@ -1,0 +1,13 @@
+# 4456: What a test of the fixes 4450 to 4455 found
+
+An independent test found three faults that those fixes had brought, and two that they had left. Each case is its fix's test.
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| `failed_token_function_stops_producer` | TypeScript marked a batch as in doubt before it had a token, and left it so if that failed. | It takes the mark back. |
+| `view_in_local_time_stops_sink` | The sink looked for its rows in UTC, where the view's filter hid them. | It looks with the settings that its deletions have. |
+| `users_replaced_column_stops_sink` | A column of the user's own had the table compared, and that fails beside her own rows. | Only the view's columns count. |
+| `refused_empty_batch_doubles_rows` | A replay did not look for the note of an empty batch. | It does. |
+
+`column_replaced_behind_view_stays_null` stands. A view keeps its columns' numbers when the table behind it gets another column, and PostgreSQL's dependencies do not say which column of the view reads which.
+Comparing the table after any change to them would stop a sink beside the user's own rows, as in the third case. That was not tried.
