@@ -1,6 +1,6 @@
 """Harmless tables at which a sink to PostgreSQL waits, and a lost column that it misses. CONTROL=1 leaves each trigger out."""
 
-from connectors_rig import Postgres
+from connectors_rig import Postgres, have_sent
 from rig import CONTROL, Cluster, bug, main
 from sink_tables import problem_after, start_sink
 
@@ -45,6 +45,21 @@ def column_replaced_behind_view_stays_null():
     migration = f"ALTER TABLE stored RENAME n TO old; ALTER TABLE stored ADD n INT; {copy} {view}; ALTER TABLE stored DROP old"
     problem, rows = follows_view(f"CREATE TABLE stored (id INT UNIQUE, n INT); {view}", migration)
     return verdict(not problem and rows != [[1, 7]], problem, rows)
+
+
+@bug
+def hidden_null_key_deletes_users_row():
+    """The user's row with NULL in its key passes for the sink's, which the view hides. The sink later deletes hers, and leaves its own."""
+    with Postgres() as pg, Cluster(workers=1) as c:
+        pg.run("CREATE TABLE stored (id INT UNIQUE, n INT); CREATE VIEW v AS SELECT * FROM stored WHERE n > 0")
+        start_sink(c, pg, "id INT PRIMARY KEY, n INT", "SELECT nullif(id, 1) AS id, max(n) AS n FROM t GROUP BY 1")
+        assert not problem_after(c, "INSERT INTO t VALUES (1, 1)")
+        pg.run("INSERT INTO stored VALUES (NULL, 50)")
+        problem = problem_after(c, f"UPDATE t SET n = {2 if CONTROL else -1}")
+        c.run("DELETE FROM t")
+        assert have_sent(c, 60)
+        rows = pg.run("TABLE stored")
+        return verdict(rows != [[None, 50]], problem, rows)
 
 
 if __name__ == "__main__":
