@@ -10,4 +10,4 @@
 
 **Cost.** `Work` has a new field in format 4. Such a table takes one epoch for each held one. So in a pool without backpressure it catches up only in the epochs in which it gets no new batch.
 
-**What remains.** Batches that an earlier release has held have no time, and get that of `RESUME`. So does a version of a row that expired while its table was stopped, since a key's versions never go back.
+**What remains.** Batches that an earlier release has held have no time, and get that of `RESUME`. Rows that expire during a stop are in [4400](4400-a-stopped-table-keeps-its-own-time.md).

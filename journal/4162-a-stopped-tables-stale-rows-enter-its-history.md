@@ -6,5 +6,4 @@
 
 **Cause (read).** Expiry and the first versions of a history act on the table's state, which lacks the held batches.
 
-**What to try.** No fix has been built. Expiry should go by the time of the held batch that is being fed, and stand still until then. Merely pausing it would date a due deletion at `RESUME`, which is wrong too.
-A new history can be refused for a stopped table, but that misses a statement which comes between the batch and the stop.
+**Fix.** See [4400](4400-a-stopped-table-keeps-its-own-time.md).

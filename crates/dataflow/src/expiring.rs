@@ -1,7 +1,8 @@
 //! A keyed table whose rows expire, or whose history is kept.
 //!
 //! Beside its rows it has their keys in the order of their expiry. In each epoch the rows that are due go first, and then the
-//! writes apply. A row that is written past its time goes again at once.
+//! writes apply. A row that is written past its time goes again at once. A stopped table with a history goes by the time of
+//! its next batch, which may renew a row.
 //!
 //! Its first output has its changes. Its second has all the rows that it had when it began to keep a history.
 
@@ -11,8 +12,8 @@ use arrow::array::AsArray;
 use arrow::datatypes::TimestampMicrosecondType;
 use freshet_operators::{Context, Deadlines, Emit, Errors, Evaluator, Operator, Outbox, OverBudget, Record, Wake};
 use freshet_plan::{Expr, Placement, Table, Type, Value};
-use freshet_protocol::Vnode;
 use freshet_protocol::step::Fuel;
+use freshet_protocol::{TableId, Vnode};
 use freshet_rows::{Batch, Changes, Codec, vnode_of};
 use freshet_scalar::Error;
 use freshet_state::{Key, Tables};
@@ -31,6 +32,7 @@ const REINDEX: u8 = 2;
 const BEGIN_HISTORY: u8 = 4;
 
 pub struct ExpiringTable {
+    id: TableId,
     table: KeyedTable,
     codec: Codec,
     expiry: Expiry,
@@ -78,12 +80,18 @@ impl Expiry {
     }
 }
 
+/// It is empty if the table has never had one.
+pub fn encoded_expiry(table: &Table) -> Vec<u8> {
+    let encode = |time| postcard::to_extend(time, Vec::new()).expect("plans are plain data");
+    table.expiry.as_ref().map(|expiry| encode(&expiry.time)).unwrap_or_default()
+}
+
 impl ExpiringTable {
-    pub fn new(table: &Table, types: &[Type], key: &[usize]) -> Self {
+    pub fn new(id: TableId, table: &Table, types: &[Type], key: &[usize]) -> Self {
         let never = Expr::literal(Value::Null, Type::TimestampTz);
         let time = table.expiry.as_ref().map(|expiry| &expiry.time);
-        let encoded = time.map(|time| postcard::to_extend(time, Vec::new()).expect("plans are plain data"));
         Self {
+            id,
             table: KeyedTable::new(types, key),
             codec: Codec::rows(types),
             expiry: Expiry {
@@ -91,10 +99,7 @@ impl ExpiringTable {
                 placer: Placer::new(types, Some(key), Placement::BY_HASH),
                 deadlines: Deadlines::new(DEADLINES, 0),
             },
-            options: [
-                (REINDEX, encoded.unwrap_or_default()),
-                (BEGIN_HISTORY, Vec::from_iter(table.history.map(|_| 1))),
-            ],
+            options: [(REINDEX, encoded_expiry(table)), (BEGIN_HISTORY, Vec::from_iter(table.history.map(|_| 1)))],
             follows_time: time.is_some_and(|time| *time != never),
         }
     }
@@ -169,6 +174,7 @@ impl Operator for ExpiringTable {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let context = &Context { time: context.held(self.id).map_or(context.time, |held| held.sealed), ..*context };
         let (chores, mut writes): (Vec<Record>, Vec<Record>) = records.iter().partition(|it| it.bytes.len() == 1);
         let waiting = self.do_chores(context, &chores, out)?;
         for write in writes.extract_if(.., |write| waiting.contains(&write.vnode)) {

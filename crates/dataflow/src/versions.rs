@@ -2,13 +2,16 @@
 //!
 //! A version leaves once it has been superseded for as long as the history is kept, and no view can be resumed from a time
 //! before that. As with a retention, that takes no row out of a view, so the versions that leave are not emitted.
+//!
+//! A stopped table's versions get the times that they would have had: that of their batch, or that at which a row came due.
 
 use std::time::Duration;
 
 use freshet_operators::{Context, Deadlines, Emit, Operator, Outbox, OverBudget, Record, Wake};
 use freshet_plan::{Placement, Table, Value, version};
-use freshet_protocol::{Epoch, TableId, Timestamp};
-use freshet_rows::{Batch, Changes, Codec, varint, vnode_of};
+use freshet_protocol::{Epoch, TableId, Timestamp, Vnode};
+use freshet_rows::{Batch, Changes, Codec, value_at, varint, vnode_of};
+use freshet_scalar::Program;
 use freshet_state::{Index, Key};
 
 use crate::bag::Placer;
@@ -17,6 +20,10 @@ use crate::bag::Placer;
 const VERSIONS: u8 = 0;
 /// The keys that have a superseded version, by the time at which it was.
 const SUPERSEDED: u8 = 1;
+/// The slot of a map in the shared vnode, with the beginning of the history and of the present expiry.
+const BEGINNINGS: u8 = 2;
+const HISTORY: u8 = 0;
+const EXPIRY: u8 = 1;
 
 pub struct Versions {
     table: TableId,
@@ -27,6 +34,8 @@ pub struct Versions {
     head_codec: Codec,
     codec: Codec,
     superseded: Deadlines,
+    expiry: Option<Program>,
+    encoded_expiry: Vec<u8>,
 }
 
 /// As a record: the count, the key's length, the key and the row.
@@ -58,6 +67,8 @@ impl Versions {
             head_codec: Codec::rows(head),
             codec: Codec::rows(&types),
             superseded: Deadlines::new(SUPERSEDED, 0),
+            expiry: table.expiry.as_ref().map(|expiry| Program::compile(&expiry.time)),
+            encoded_expiry: crate::expiring::encoded_expiry(table),
         })
     }
 
@@ -73,6 +84,25 @@ impl Versions {
         let head = self.head_codec.values(self.head_codec.split(version).0);
         let Value::Int(since) = head[version::SINCE] else { unreachable!("a version has a time") };
         (since, head[version::IS_PRESENT] == Value::Bool(true))
+    }
+
+    /// The time and the epoch since which an option has had this value.
+    fn beginning(context: &Context, option: u8, value: &[u8]) -> (Timestamp, Epoch) {
+        let (mut stored, option) = (context.tables.map(BEGINNINGS), [option]);
+        let (key, now) = (Key::new(Vnode::SHARED, &option), (context.time, context.epoch));
+        match stored.get(key).map(|bytes| postcard::take_from_bytes(bytes).expect("it was written here")) {
+            Some((began, its_value)) if its_value == value => began,
+            _ => {
+                stored.put(key, &[&postcard::to_extend(&now, Vec::new()).expect("it is plain data"), value].concat());
+                now
+            }
+        }
+    }
+
+    /// The first time that is past a row's expiry.
+    fn lapse(&self, row: &[u8]) -> Option<i64> {
+        let (times, _) = self.expiry.as_ref()?.evaluate(&self.row_codec.decode([row]), 1);
+        if let Value::Int(time) = value_at(&times, 0) { time.checked_add(1) } else { None }
     }
 
     /// Removes a key's versions that were no longer in force at this time.
@@ -106,8 +136,11 @@ impl Operator for Versions {
         }
 
         let of_now = self.heads(context.time, context.epoch);
-        let held = context.held_since.iter().find(|(table, _)| *table == self.table);
-        let held = held.map(|(_, it)| (it.sealed, self.heads(it.sealed, it.epoch)));
+        let (began, held) = (Self::beginning(context, HISTORY, &[]), context.held(self.table));
+        let (expires_since, _) = Self::beginning(context, EXPIRY, &self.encoded_expiry);
+        // A held batch may be older than the history.
+        let (time, epoch) = held.map_or((context.time, context.epoch), |held| (held.sealed, held.epoch).max(began));
+        let dated = self.heads(time, epoch);
         let (mut changes, mut emitted) = (Vec::from_iter(records.iter().map(RowChange::read)), Changes::default());
         changes.sort_unstable();
         for of_keys in Vec::from_iter(changes.chunk_by(|a, b| a.key == b.key)).chunks(versions.prefetch_keys()) {
@@ -116,11 +149,9 @@ impl Operator for Versions {
                 let (key, netted) = (changes[0].key, Changes::net(changes.iter().map(|it| (it.row, it.count))));
                 let Some((row, count)) = netted.iter().max_by_key(|(_, count)| *count) else { continue };
                 let latest = versions.rows(key).iter().next_back().map(|(bytes, _)| bytes.to_vec());
-                let [deleted, present] = match &held {
-                    // The row may have expired while its table was stopped, and a key's versions never go back.
-                    Some((sealed, heads)) if latest.as_ref().is_none_or(|it| self.head(it).0 <= sealed.0) => heads,
-                    _ => &of_now,
-                };
+                let since = latest.as_ref().filter(|_| held.is_some()).map(|latest| self.head(latest).0);
+                // A key's versions never go back.
+                let [deleted, present] = if since.is_some_and(|since| since > time.0) { &of_now } else { &dated };
                 let mut add = |bytes: &[u8], count| {
                     versions.append(key, bytes, count);
                     emitted.push(bytes, count);
@@ -129,7 +160,18 @@ impl Operator for Versions {
                 if let Some(earlier) = latest.as_ref().filter(|it| it.starts_with(deleted) || it.starts_with(present)) {
                     add(earlier, -1);
                 }
-                add(&[if count > 0 { &present[..] } else { &deleted[..] }, row].concat(), 1);
+                // A stopped table's time leaps from batch to batch, and the old row may have expired in between.
+                let lapsed = since.and_then(|since| {
+                    let (old, _) = netted.iter().find(|(_, count)| *count < 0)?;
+                    Some((old, self.lapse(old).filter(|lapse| since.max(expires_since.0) < *lapse && *lapse < time.0)?))
+                });
+                if let Some((old, lapse)) = lapsed {
+                    let [deleted, _] = self.heads(Timestamp(lapse), epoch);
+                    add(&[&deleted[..], old].concat(), 1);
+                }
+                if count > 0 || lapsed.is_none() {
+                    add(&[if count > 0 { &present[..] } else { &deleted[..] }, row].concat(), 1);
+                }
                 if latest.is_some() {
                     self.superseded.add(&mut superseded, key.vnode(), (context.time.0, key.bytes()), 1);
                 }

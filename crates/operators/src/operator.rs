@@ -243,3 +243,10 @@ pub struct Context<'a> {
     /// Empty if it is only woken [by input](Wake::OnInput).
     pub watermarks: &'a Watermarks,
 }
+
+impl Context<'_> {
+    /// If the table is stopped, the epoch that it has come to.
+    pub fn held(&self, table: freshet_protocol::TableId) -> Option<freshet_protocol::work::Replayed> {
+        self.held_since.iter().find(|(held, _)| *held == table).map(|(_, since)| *since)
+    }
+}

@@ -113,8 +113,8 @@ pub struct Work {
     pub watermarks: Vec<(TableId, Timestamp)>,
     /// For each table with a history, a time from which some view may yet be resumed. What was in force since then must stay.
     pub kept_versions: InputAfter,
-    /// The stopped tables with a history that this team catches up on, each with the one epoch that its inputs are from.
-    /// Their versions date from that. It is empty in the log.
+    /// The stopped tables with a history in this team, each with the epoch that it has come to. Its inputs are from that
+    /// one, its rows expire by that one's time, and its versions date from it. It is empty in the log.
     pub held_since: Vec<(TableId, Replayed)>,
     pub inputs: Vec<Input>,
     /// In one worker's share: the [`Work::rows_by_table`] of all shares together, by which few rows are pooled on few workers.

@@ -393,11 +393,11 @@ impl Ledger {
         for replica in self.replicas.0.values_mut() {
             let epoch = renumber(replica.checkpoint.epoch);
             replica.partial = None;
+            replica.held = replica.held.fork(replica.checkpoint.epoch);
             replica.checkpoint = Arc::new(Checkpoint { epoch, ..Checkpoint::clone(&replica.checkpoint) });
             replica.forked = renumber(replica.forked);
             replica.emptied = renumber(replica.emptied);
             replica.rebalances.clear();
-            replica.held = replica.held.fork();
             replica.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
             let Members { workers, owners, topology, .. } = Members::default();
             replica.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&replica.members) });

@@ -62,7 +62,7 @@ impl Ledger {
             checkpoint: Checkpoint { late_rows: 0, essential_bytes: 0, ..Checkpoint::clone(&of_parent.checkpoint) }
                 .into(),
             members: members.into(),
-            held: of_parent.held.fork(),
+            held: of_parent.held.fork(of_parent.checkpoint.epoch),
             dropped: of_parent.dropped.clone(),
             reached: of_parent.reached,
             ignored: of_parent.ignored.clone(),

@@ -33,6 +33,7 @@ struct Backlog {
     /// As [`StoppedTable::generation`].
     stopped_in: Generation,
     /// What has been fed again, each with the epoch that it went into. All of it comes before what is waiting.
+    /// For a table with a history it also has what went into the checkpoint's own epoch. See [`Held::saved`].
     fed: VecDeque<(Epoch, Input)>,
     /// What has come after all of that, and has gone into the epoch that sealed it, as it would if the table were running.
     passed: VecDeque<(Epoch, Input)>,
@@ -48,6 +49,11 @@ impl Held {
     /// Whether the team's checkpoint has all of the table's input up to its epoch.
     pub fn is_caught_up(&self, table: TableId) -> bool {
         self.0.get(&table).is_none_or(|backlog| backlog.fed.is_empty() && backlog.waiting.is_empty())
+    }
+
+    /// Whether some table has all its input in this checkpoint, and needs only a later one to catch up.
+    pub fn awaits_checkpoint(&self, after: Epoch) -> bool {
+        self.0.values().any(|it| it.waiting.is_empty() && it.fed.back().is_some_and(|(epoch, _)| *epoch <= after))
     }
 
     /// Whether some of the table's input has yet to be given to an epoch.
@@ -69,10 +75,13 @@ impl Held {
             .map(|(_, input)| Input { replayed: None, ..*input })
     }
 
-    /// For each table that is fed in this epoch, the epoch that sealed the first of those inputs.
-    pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = (TableId, Replayed)> {
-        let first = self.0.values().filter_map(move |backlog| backlog.fed.iter().find(|(at, _)| *at == epoch));
-        first.filter_map(|(_, input)| Some((input.table, input.replayed?)))
+    /// How far a stopped table has come in this epoch: to the one that sealed the first input which no earlier one was fed.
+    pub fn since(&self, table: TableId, work: &Work) -> Replayed {
+        let first = self.0.get(&table).and_then(|backlog| {
+            let fed = backlog.fed.iter().find(|(at, _)| *at >= work.epoch);
+            fed.map(|(_, input)| input).or(backlog.waiting.front())?.replayed
+        });
+        first.filter(|first| first.sealed < work.time).unwrap_or(date_of(work))
     }
 
     /// A generation of these members follows the `former` one. `replayed` are the epochs after its checkpoint.
@@ -100,15 +109,15 @@ impl Held {
             });
             // It has been stopped again while it was catching up, so the replay must not feed it either.
             if std::mem::replace(&mut backlog.stopped_in, stop.generation) != stop.generation {
-                backlog.take_back();
+                backlog.take_back(members.start);
             }
         }
     }
 
     /// The same, for a team that begins from this one's checkpoint.
-    pub(super) fn fork(&self) -> Held {
+    pub(super) fn fork(&self, checkpoint: Epoch) -> Held {
         let mut held = self.clone();
-        held.0.values_mut().for_each(Backlog::take_back);
+        held.0.values_mut().for_each(|backlog| backlog.take_back(checkpoint));
         held
     }
 
@@ -138,10 +147,11 @@ impl Held {
         }
     }
 
-    /// Lets go of what has been fed up to a checkpoint.
-    pub(super) fn saved(&mut self, checkpoint: Epoch) {
-        for backlog in self.0.values_mut() {
-            backlog.fed.retain(|(epoch, _)| *epoch > checkpoint);
+    /// Lets go of what has been fed up to a checkpoint. A table with a history needs one more epoch to catch up, in which its
+    /// rows expire that have come due since its last batch.
+    pub(super) fn saved(&mut self, checkpoint: Epoch, has_history: impl Fn(TableId) -> bool) {
+        for (table, backlog) in &mut self.0 {
+            backlog.fed.retain(|(epoch, _)| *epoch > checkpoint || *epoch == checkpoint && has_history(*table));
             backlog.passed.retain(|(epoch, _)| *epoch > checkpoint);
         }
     }
@@ -155,9 +165,13 @@ impl Held {
     }
 }
 
+fn date_of(work: &Work) -> Replayed {
+    Replayed { sealed: work.time, is_retained: true, epoch: work.original_epoch() }
+}
+
 /// An epoch's input to one table, with a note of that epoch.
 fn dated_inputs(work: &Work, table: TableId) -> impl Iterator<Item = Input> {
-    let replayed = Some(Replayed { sealed: work.time, is_retained: true, epoch: work.original_epoch() });
+    let replayed = Some(date_of(work));
     work.inputs.iter().filter(move |input| input.table == table).map(move |input| Input { replayed, ..*input })
 }
 
@@ -167,8 +181,9 @@ impl Backlog {
         self.fed.iter().chain(&self.passed)
     }
 
-    fn take_back(&mut self) {
-        for (_, input) in self.fed.drain(..).chain(self.passed.drain(..)).rev() {
+    fn take_back(&mut self, checkpoint: Epoch) {
+        let saved = self.fed.partition_point(|(epoch, _)| *epoch <= checkpoint);
+        for (_, input) in self.fed.drain(saved..).chain(self.passed.drain(..)).rev() {
             self.waiting.push_front(input);
         }
     }

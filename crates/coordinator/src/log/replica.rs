@@ -223,8 +223,10 @@ impl<'a> ReplicaLedger<'a> {
             let own = own.to_mut();
             own.inputs.retain(|input| !self.members.withholds(input.table, work.epoch));
             own.inputs.extend(self.state.held.fed_in(work.epoch));
-            let has_history = |table| self.tables.get(&table).is_some_and(|table| table.rules.history.is_some());
-            own.held_since = self.state.held.since(work.epoch).filter(|(table, _)| has_history(*table)).collect();
+            let tables = self.members.stopped_tables.iter().map(|stop| stop.table);
+            let tables =
+                tables.filter(|table| self.members.withholds(*table, work.epoch) && has_history(&self.tables, *table));
+            own.held_since = tables.map(|table| (table, self.state.held.since(table, work))).collect();
             own.quiet = own.inputs.is_empty() && own.build.is_none();
             if let Some(step) = &mut own.build {
                 step.inputs.retain(|input| !self.members.withholds(input.table, work.epoch));
@@ -244,6 +246,10 @@ impl<'a> ReplicaLedger<'a> {
         }
         own
     }
+}
+
+fn has_history(tables: &BTreeMap<TableId, super::ledger::Table>, table: TableId) -> bool {
+    tables.get(&table).is_some_and(|table| table.rules.history.is_some())
 }
 
 /// A team gets the batches with late rows even of a table that it ignores. Queries and backfills read those rows from its state.
@@ -349,7 +355,7 @@ impl Ledger {
                 let is_resuming = self.tables.get(&stop.table).is_some_and(|table| table.rules.resumed > stop.version);
                 replica.held.hold(stop.table, work, is_resuming);
                 if is_resuming && tables.contains(&stop.table) {
-                    replica.held.feed(stop.table, work.epoch, self.tables[&stop.table].rules.history.is_some());
+                    replica.held.feed(stop.table, work.epoch, has_history(&self.tables, stop.table));
                 }
             }
         }
@@ -402,7 +408,7 @@ impl Ledger {
             emptied: catalog.since,
             checkpoint: checkpoint.into(),
             members: members.into(),
-            held: first.held.fork(),
+            held: first.held.fork(first.checkpoint.epoch),
             ..ReplicaState::default()
         };
         self.replicas.0.insert(Replica::of(&rules.name), state);
@@ -451,7 +457,7 @@ impl Ledger {
                 let stopped = BTreeMap::from_iter(stopped).into_values().collect();
                 let stopped_since = self.default_replica().members.stopped_since.of_tables(&stopped_tables);
                 let members = Arc::new(Members { stopped, stopped_since, stopped_tables, ..Members::default() });
-                let held = self.default_replica().state.held.fork();
+                let held = self.default_replica().state.held.fork(checkpoint.epoch);
                 let replica = ReplicaState {
                     opened: self.next_entry,
                     forked: checkpoint.epoch,
@@ -491,7 +497,7 @@ impl Ledger {
             ReplicaRecord::Checkpoint(checkpoint) => {
                 let replica = self.replicas.0.get_mut(name).expect(OPEN);
                 (replica.checkpoint, replica.partial) = (Arc::clone(checkpoint), None);
-                replica.held.saved(checkpoint.epoch);
+                replica.held.saved(checkpoint.epoch, |table| has_history(&self.tables, table));
                 replica.dropped.retain(|(epoch, _)| *epoch > checkpoint.epoch);
                 while replica.ignored.keys().nth(1).is_some_and(|next| *next <= checkpoint.catalog.version) {
                     replica.ignored.pop_first();
@@ -687,7 +693,12 @@ mod tests {
                 watermark: None,
                 replayed: None,
             };
-            let work = Work { epoch, inputs: vec![input], ..Work::default() };
+            self.seal(vec![input])
+        }
+
+        fn seal(&mut self, inputs: Vec<Input>) -> Vec<u32> {
+            let epoch = Epoch(self.0.epochs.len() as u64 + 1);
+            let work = Work { epoch, time: freshet_protocol::Timestamp(epoch.0 as i64), inputs, ..Work::default() };
             self.0.feed_held(&self.0.tables_to_feed(), &work);
             self.0.epochs.push_back(work.into());
             self.0.replica(&Replica::first("west")).work(epoch).inputs.iter().map(|input| input.slice.rows).collect()
@@ -696,6 +707,27 @@ mod tests {
         fn save(&mut self, epoch: u64) {
             self.apply(ReplicaRecord::Checkpoint(Checkpoint { epoch: Epoch(epoch), ..Checkpoint::default() }.into()));
         }
+    }
+
+    #[test]
+    fn a_stopped_table_with_a_history_keeps_the_time_of_its_next_batch_and_is_saved_in_the_present() {
+        let (mut it, west) = (Stopped::new(false), Replica::first("west"));
+        it.0.tables.get_mut(&TABLE).unwrap().rules.history = Some(std::time::Duration::ZERO);
+        it.seal(Vec::new());
+        it.write();
+        it.resume();
+        assert_eq!([(); 3].map(|()| it.seal(Vec::new())), [vec![1], vec![3], vec![]]);
+        let times = it.0.replica(&west).epochs_after(Epoch(0)).map(|work| work.held_since[0].1.sealed.0);
+        assert_eq!(Vec::from_iter(times), [1, 1, 1, 1, 3, 6]);
+
+        it.save(5);
+        it.stop();
+        it.resume();
+        assert_eq!(it.seal(Vec::new()), [0; 0], "what is in the checkpoint is not fed again");
+        assert!(!it.0.replica(&west).state.held.is_caught_up(TABLE));
+        assert!(it.0.replica(&west).state.held.awaits_checkpoint(Epoch(5)));
+        it.save(6);
+        assert!(it.0.replica(&west).state.held.is_caught_up(TABLE));
     }
 
     #[test]

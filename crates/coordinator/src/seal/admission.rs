@@ -303,6 +303,11 @@ impl Admission {
         }
     }
 
+    /// The newest epoch that this leader has seen finish, in any generation.
+    pub fn furthest(&self) -> Epoch {
+        self.furthest
+    }
+
     /// For how long no new epoch has finished, although one was waiting.
     pub fn standstill(&self, now: Instant) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| now - since)

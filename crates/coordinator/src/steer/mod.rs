@@ -288,6 +288,7 @@ impl Steering {
             length: admission.standstill(now),
             catalog: ledger.catalog_after(admission.computed()),
             epoch: self.shown.unfinished,
+            furthest: admission.furthest(),
             hopeless: self.shown.hopeless_epoch(now),
             is_endless: self.stands_still,
         };
@@ -579,7 +580,9 @@ impl Steering {
         let changed = ledger.sealed().catalog.since;
         let may_have_dropped = changed > Epoch(0) && ledger.checkpoint.epoch.0 < changed.0 + FREEING_EPOCHS;
         let frees = may_have_dropped || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
-        let is_awaited = frees || members().any(|known| known.vitals.has_news_for_sinks);
+        let is_awaited = frees
+            || ledger.state.held.awaits_checkpoint(ledger.checkpoint.epoch)
+            || members().any(|known| known.vitals.has_news_for_sinks);
         let has_news = admission.has_unsaved() || is_awaited;
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::control::Fault;
+use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::results::Failure;
 use freshet_protocol::step::Step;
 use freshet_protocol::stop::{Culprit, Evidence, Occupation, StoppedTable, Suspect};
@@ -106,10 +107,19 @@ pub struct Stall {
     pub catalog: CatalogVersion,
     /// That epoch.
     pub epoch: Epoch,
+    /// The newest that has finished in any generation.
+    pub furthest: Epoch,
     /// As [`Shown::hopeless_epoch`](super::Shown::hopeless_epoch).
     pub hopeless: Option<Epoch>,
     /// As [`Steering::stands_still`](super::Steering::stands_still).
     pub is_endless: bool,
+}
+
+impl Stall {
+    /// The newest epoch whose input may be in the way. Epochs overlap, and a fork computes several as one.
+    fn reach(&self, ledger: &ReplicaLedger) -> Epoch {
+        ledger.nearest_unskipped(Epoch(self.epoch.max(self.furthest.next()).0 + BEGUN_EPOCHS_MAX as u64))
+    }
 }
 
 /// What the next generation is to do without.
@@ -307,7 +317,12 @@ impl Warden {
             }
         }
         if self.is_stuck_on_dropped(now, roster, ledger, stall) {
-            stop_dropped(ledger, self.has_failing_replay().then_some(stall.epoch), &mut stops);
+            let (failing, mut in_the_way) = (self.has_failing_replay().then_some(stall.epoch), Stops::default());
+            stop_dropped(ledger, failing, stall.reach(ledger), &mut in_the_way);
+            // What only later epochs have is no reason to go back, but leaving it out now may save another replay.
+            if !in_the_way.is_empty() {
+                stop_dropped(ledger, failing, ledger.sealed().epoch.max(stall.reach(ledger)), &mut stops);
+            }
         }
         if let Some(epoch) = stall.hopeless {
             let deferred = members.stopped.iter().filter(|stop| members.stopped_since.spares(stop.view, epoch));
@@ -496,8 +511,8 @@ fn spare_ended_replans(ledger: &ReplicaLedger, stops: &mut Stops) {
 }
 
 /// Adds the views and tables that have been dropped, and the builds that have been cancelled, but that a replay from the checkpoint would still compute.
-/// Those that are computed only for sinks count if they are in the `failing` epoch.
-fn stop_dropped(ledger: &ReplicaLedger, failing: Option<Epoch>, stops: &mut Stops) {
+/// Those that are computed only for sinks count if they are in the `failing` epoch. Tables and builds count if they have input `upto` that epoch.
+fn stop_dropped(ledger: &ReplicaLedger, failing: Option<Epoch>, upto: Epoch, stops: &mut Stops) {
     let (members, stuck) = (ledger.members, failing.unwrap_or(Epoch(u64::MAX)));
     let runs = |view| !members.has_stopped(view) || members.stopped_since.spares(view, stuck);
     // A view that was moved away may have been moved back since.
@@ -506,14 +521,15 @@ fn stop_dropped(ledger: &ReplicaLedger, failing: Option<Epoch>, stops: &mut Stop
     stops.add(&Culprit::Views(views.collect()), DROPPED);
     let mut unfinished = BTreeSet::new();
     for work in ledger.epochs_after(ledger.checkpoint.epoch) {
-        let inputs = work.all_inputs().filter(|input| !members.withholds(input.table, stuck));
+        let is_met = work.epoch <= upto;
+        let inputs = work.all_inputs().filter(|input| is_met && !members.withholds(input.table, stuck));
         for input in inputs.filter(|input| !ledger.tables.contains_key(&input.table)) {
             stops.add(&Culprit::Table(input.table), DROPPED);
         }
         if let Some(step) = &work.build {
             if step.last {
                 unfinished.remove(&step.version);
-            } else if step.reads_store() && ledger.build().is_none_or(|build| build.version != step.version) {
+            } else if is_met && step.reads_store() && ledger.build().is_none_or(|build| build.version != step.version) {
                 unfinished.insert(step.version);
             }
         }
@@ -529,8 +545,8 @@ mod tests {
     use freshet_protocol::gateway::{Sealed, TableRules, TeamRules};
     use freshet_protocol::kept::{KeptId, Restore};
     use freshet_protocol::team::Replica;
-    use freshet_protocol::work::Work;
-    use freshet_protocol::{Peer, TeamId};
+    use freshet_protocol::work::{Input, Operation, Slice, Work};
+    use freshet_protocol::{Extent, Kind, ObjectKey, Peer, TeamId};
 
     use super::*;
     use crate::log::{Ledger, ReplicaRecord, Table};
@@ -563,7 +579,7 @@ mod tests {
         ledger.epochs.push_back(Work { epoch: Epoch(1), ..Work::default() }.into());
         ledger.steps.insert(Epoch(1), [(TeamId::default(), BuildStep { restores, ..BuildStep::default() })].into());
         let mut stops = Stops::default();
-        stop_dropped(&ledger.default_replica(), None, &mut stops);
+        stop_dropped(&ledger.default_replica(), None, Epoch(1), &mut stops);
         Arc::make_mut(&mut ledger.default_mut().members).stopped = stops.views;
         let work = ledger.default_replica().epochs_after(Epoch(0)).next().unwrap();
         assert!(work.is_restoring() && work.restores().is_empty());
@@ -676,6 +692,33 @@ mod tests {
         assert_eq!(begun_again_at(&ledger, 1, 2, |_| working_for(&[2], false)), Some(6));
         let damaged = |_| Vitals { problem: Some("an object is damaged".to_owned()), ..Vitals::default() };
         assert_eq!(begun_again_at(&ledger, 0, 1, damaged), Some(51), "a DROP still frees a replay that can't end");
+    }
+
+    #[test]
+    fn a_dropped_table_sends_a_stuck_team_back_only_if_its_input_may_be_in_the_way() {
+        // Each of these epochs has a batch for a table with its number, which has been dropped.
+        let stopped_tables = |epochs: &[u32], furthest| {
+            let (now, mut ledger) = (Instant::now(), with_dropped_view());
+            ledger.default_mut().dropped.clear();
+            for number in 3..=30 {
+                let (epoch, table, operation) = (Epoch(number.into()), TableId(number), Operation::Insert);
+                let object = ObjectKey { kind: Kind::Segment, born: epoch, nonce: 0 };
+                let slice = Slice::new(Extent { object, offset: 0, len: 1 }, 1, 0);
+                let input = Input { table, operation, slice, position: 0, watermark: None, replayed: None };
+                let inputs = Vec::from_iter(epochs.contains(&number).then_some(input));
+                ledger.epochs.push_back(Work { epoch, inputs, ..Work::default() }.into());
+            }
+            ledger.recent.push_back(Sealed { epoch: Epoch(30), ..Sealed::default() });
+            let mut warden = Warden { fatal_generations: [1, 2].map(Generation).into(), ..Warden::default() };
+            let stall = Stall { length: 2 * STUCK_AFTER, epoch: Epoch(4), furthest, ..Stall::default() };
+            let stops = warden.review(now, &Roster::new(STUCK_AFTER, now), &ledger.default_replica(), stall);
+            Vec::from_iter(stops.tables.stopped.keys().map(|table| table.0))
+        };
+        assert_eq!(stopped_tables(&[11, 30], Epoch(3)), [0; 0]);
+        for in_the_way in [3, 4, 10] {
+            assert_eq!(stopped_tables(&[in_the_way, 30], Epoch(3)), [in_the_way, 30]);
+        }
+        assert_eq!(stopped_tables(&[20], Epoch(19)), [20], "a replay is going to get there again");
     }
 
     #[test]

@@ -139,7 +139,7 @@ impl Compiler<'_> {
         let column = table.watermark.map(|watermark| watermark.column);
         let role = match &table.key {
             Some(key) if table.expiry.is_some() || table.history.is_some() => {
-                Role::Stateful(Box::new(ExpiringTable::new(table, &types, key)))
+                Role::Stateful(Box::new(ExpiringTable::new(id, table, &types, key)))
             }
             Some(key) => Role::Stateful(Box::new(KeyedTable::new(&types, key))),
             None => Role::Source,

@@ -207,6 +207,11 @@ impl Definer<'_> {
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",
         )?;
+        if table.expiry != expiry && self.stops.tables.contains(&id) {
+            return Err(Condition::NOT_IN_PREREQUISITE_STATE
+                .error(format!("cannot change the expiry of \"{}\", which is stopped", table.name))
+                .hint("The batches that wait must expire as they would have. Run ALTER TABLE .. RESUME first."));
+        }
         if table.timestamp_unit != unit || table.expiry != expiry {
             // A batch must not be stored after this if it was decoded in the old unit, or if it keeps a value of a row that
             // may now have expired.
