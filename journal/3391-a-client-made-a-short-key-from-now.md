@@ -8,6 +8,6 @@
 
 **Fix.** The guess is gone. Once the client has seen a stale time, no plain `INSERT` or `COPY` replaces a row of its own transaction.
 
-**Cost.** A transaction that shows the client its `now()` a second time, as by `RETURNING updated_at`, and then writes one key twice by a plain `INSERT`, gets 23505, as it does in PostgreSQL. The hint names `ON CONFLICT DO UPDATE`.
+**Cost.** A transaction that shows the client its `now()` a second time, as by reading back a column that it has stamped, and then writes one key twice by a plain `INSERT`, gets 23505, as it does in PostgreSQL. The hint names `ON CONFLICT DO UPDATE`.
 
 **Tests.** The case, and `a_stale_time_is_followed_through_tables_and_the_client_and_no_other_upsert_is_refused`, whose line for a short key expected the replacement and expects the refusal.

@@ -10,6 +10,7 @@
 
 **Fix.** `live/src/ties.rs` narrows a page's rows to the columns that are read, in their order. The source's first column follows them. It decides only between rows that look alike, and keeps the window small. The sieve's special case is gone.
 
-**Cost.** A live query holds all rows that tie in its order and in its leading columns, if the next column that it shows is a float, a plain `numeric` or another type with several spellings of one value.
+**What an independent test of the first version found.** The window's bound ended at the first float or plain `numeric`, since a sort key spells equal values alike and a row does not. A page of ten rows then held all that tie, and was ended as too costly (`page_that_shows_a_float_is_too_costly`). A lookup can now sort by a column's bytes as they are in the row.
+Two older faults stay open. A view also reads the hidden padding of a `bpchar` (`hidden_padding_breaks_views_tie`), and changing that would change stored plans. A scan that follows a lookup of too many rows has no sieve (`index_has_small_page_refused`). Giving it one is not enough, since the lookup's rows would be decoded as sieved ones. Neither was tried.
 
 **Tests.** The two cases, and `pages_of_some_columns_differ`, which compares 28 pages in each way.

@@ -9,3 +9,6 @@
 **Fix.** Each drop of a table or a column notes the policies that bound before it and do not after it. The request fails with 2BP01 unless it then drops those, or gives them a condition again. Refusing at the drop itself would have refused requests that drop the policy or its table later, which work today.
 
 **Tests.** The two cases.
+
+**What an independent test of the first version found.** A policy that still bound was taken to mean the same. But a bare name can pass between a column and its table's whole row, by a drop or by `ADD COLUMN` (`whole_row_takes_dropped_columns_name`, `added_column_takes_policys_name`). The names that mean no column are now compared too.
+A write between the drop and `ALTER POLICY` is refused, since the DDL so far is checked before each write. The hint and the manual say to rewrite the policy first, which `policys_table_is_replaced_and_refilled` does.

@@ -7,6 +7,9 @@
 **Cause.** Outside a policy it was the constant `freshet`, for the sake of the system catalog.
 
 **Fix.** In a statement or a live query it is the name of the token, unless that is an administrator's. It counts as reading her claims, so a JWT that names another token resumes with a snapshot. The system catalog's one user follows, since it is defined by `current_user`.
-A materialized view, a default and a check are planned once for all users, and keep `freshet`. The differences from PostgreSQL say so.
+A materialized view is planned once for all users, and keeps `freshet`.
 
 **Test.** The case.
+
+**What an independent test of the first version found.** The cases are in policy_names.py. `DEFAULT current_user` stored `freshet`, so the same `DELETE` took her rows by another way. A table's definition is planned once for all writers, so it now refuses the call. A default that was stored earlier can't be told from a constant, and the changelog has a step for it.
+`regrole` and `pg_get_userbyid` still knew only `freshet`. And `current_role` without parentheses had always been `freshet`, even in a policy, which showed each token the administrator's rows.

@@ -293,7 +293,8 @@ impl Builder {
                     self.stages.push(Stage::project(&input.types, &self.names, exprs));
                     self.names =
                         exprs.iter().map(|expr| text::expression(expr, &|at| self.names[at].clone())).collect();
-                    self.origins = exprs.iter().map(|expr| self.origins[column_of(expr)?]).collect();
+                    let origin = |expr: &Expr| self.origins[expr.as_column().or_else(|| column_of(expr))?];
+                    self.origins = exprs.iter().map(origin).collect();
                     exprs.clone()
                 }
                 other => unreachable!("{other:?} is not a stateless step"),
@@ -313,7 +314,7 @@ impl Builder {
         }
         let sort_column = |key: &freshet_plan::SortKey| {
             let column = self.origins[column_of(&key.expr)?]?;
-            Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first })
+            Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first, is_spelled: false })
         };
         let mut order: Vec<SortColumn> = top.order.iter().map_while(sort_column).collect();
         if order.len() < top.order.len() {
@@ -321,12 +322,9 @@ impl Builder {
         }
         // Ties break on the row. The source's first column is mostly a key, so up to it, rows that tie need not all be held.
         for (origin, ty) in self.origins.iter().zip(input) {
-            let is_new = |column: &usize| order.iter().all(|sort| sort.column != *column);
-            let Some(column) = origin.filter(|column| ty.has_one_form() && is_new(column)) else { break };
-            order.push(SortColumn::ascending(column));
-            if column == 0 {
-                break;
-            }
+            let is_settled = |sort: &SortColumn| sort.column == 0 || Some(sort.column) == *origin && ty.has_one_form();
+            let Some(column) = origin.filter(|_| !order.iter().any(is_settled)) else { break };
+            order.push(SortColumn { is_spelled: !ty.has_one_form(), ..SortColumn::ascending(column) });
         }
         order
     }

@@ -15,7 +15,7 @@ const QUIET_MS_MAX = 3000;
 const SILENCE_MS_MAX = 5000;
 const PATIENCE_MS_MAX = 60_000;
 const RETRY_PAUSE_MS = 1000;
-const ENDINGS = { view_dropped: "dropped", view_failed: "stopped", unauthorized: "the token is no longer valid" };
+const ENDINGS = { view_dropped: "dropped", view_failed: "stopped", unauthorized: "the token may no longer read this" };
 
 export class LiveViews {
   /** By name, `{ columns, key, entries }`. An entry is a row and the number of its copies. */

@@ -111,7 +111,7 @@ impl IndexLayout {
             range.below = Some([&prefix[..], below].concat());
         }
         let varies = |column: usize| lookup.values(column).is_none_or(|values| values.len() != 1);
-        let first = lookup.order.iter().find(|sort| varies(sort.column));
+        let first = lookup.order.iter().take_while(|sort| !sort.is_spelled).find(|sort| varies(sort.column));
         // Entries are stored with NULL last. That gives the lookup's order if it puts NULL at the matching end, or if
         // its bounds exclude NULL.
         if let Some(sort) =

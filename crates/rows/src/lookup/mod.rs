@@ -58,6 +58,8 @@ pub struct SortColumn {
     pub column: usize,
     pub descending: bool,
     pub nulls_first: bool,
+    /// It sorts by the bytes that it has in a row, as ties do. Those tell equal values apart, such as 0 and -0.
+    pub is_spelled: bool,
 }
 
 /// Whether values of this type can be compared by the bytes that they have in a row.
@@ -159,13 +161,20 @@ impl RowLayout {
     #[inline]
     pub fn write_sort_key(&self, row: &[u8], order: &[SortColumn], out: &mut Vec<u8>) {
         for sort in order {
-            sort.write(&self.key(row, sort.column), out);
+            if sort.is_spelled {
+                out.extend_from_slice(self.field(row, sort.column));
+            } else {
+                sort.write(&self.key(row, sort.column), out);
+            }
         }
     }
 
     /// The fields of a sort key.
     pub fn sort_fields(&self, order: &[SortColumn]) -> impl Iterator<Item = Field> {
-        order.iter().map(|sort| Field::sort(self.0[sort.column].ty, sort.descending, sort.nulls_first))
+        order.iter().map(|sort| {
+            let field = self.0[sort.column];
+            if sort.is_spelled { field } else { Field::sort(field.ty, sort.descending, sort.nulls_first) }
+        })
     }
 }
 
@@ -188,7 +197,7 @@ fn recoded_key(ty: Type, mut field: &[u8]) -> Cow<'static, [u8]> {
 impl SortColumn {
     /// Ascending order with NULL last, which is the order of [`Field::key`].
     pub fn ascending(column: usize) -> SortColumn {
-        SortColumn { column, descending: false, nulls_first: false }
+        SortColumn { column, descending: false, nulls_first: false, is_spelled: false }
     }
 
     #[inline]
@@ -288,8 +297,10 @@ mod tests {
             [Value::Text(String::new()), Value::Null, Value::Int(i64::MAX), number("10", 130)],
         ] {
             for (descending, nulls_first) in [(false, false), (false, true), (true, false), (true, true)] {
-                let (order, mut key) =
-                    ([0, 1, 2, 3].map(|column| SortColumn { column, descending, nulls_first }), Vec::new());
+                let (order, mut key) = (
+                    [0, 1, 2, 3].map(|column| SortColumn { column, descending, nulls_first, is_spelled: false }),
+                    Vec::new(),
+                );
                 layout.write_sort_key(&Codec::rows(&types).encode_values(&values), &order, &mut key);
                 assert_eq!(key, Codec::new(layout.sort_fields(&order)).encode_values(&values));
             }

@@ -44,7 +44,7 @@ fn bind(
     bind: impl FnOnce(&mut Binder) -> Result<Expr>,
 ) -> Result<Formula> {
     let find = |name: &str| context.catalog.find(name);
-    Binder::new(context, &find, Parameters::Given(&[])).within(scope, |binder| {
+    Binder { is_formula: true, ..Binder::new(context, &find, Parameters::Given(&[])) }.within(scope, |binder| {
         let expr = scalar::fold(bind(binder)?);
         if !binder.level().attachments.is_empty() {
             return Err(Error::unsupported("a subquery, or the time outside a DEFAULT, in a table's definition")

@@ -252,7 +252,13 @@ impl Binder<'_> {
     /// A name alone is a column, or else one of the functions that need no parentheses.
     pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Expr> {
         self.column(None, &identifier(name)).or_else(|error| match identifier(name).as_str() {
-            name @ ("current_schema" | "current_role") => Ok(self.system_function(name, &[])?.expect("it is known")),
+            name @ ("current_schema" | "current_role") => {
+                self.other_names.borrow_mut().push(name.to_owned());
+                match self.reader_function(name, &[])? {
+                    Some(value) => Ok(value),
+                    None => Ok(self.system_function(name, &[])?.expect("it is known")),
+                }
+            }
             _ => Err(error),
         })
     }

@@ -96,6 +96,10 @@ pub struct Binder<'a> {
     is_policy: bool,
     /// What stands for the reader's name and claims in a policy that is bound for no reader in particular.
     any_reader: Option<Var>,
+    /// It binds a default, a generated column or a check.
+    is_formula: bool,
+    /// The bare names in a policy that have meant no column so far, but a whole row or a function.
+    other_names: RefCell<Vec<String>>,
     /// The subqueries that a policy's condition has had so far.
     policy_subqueries: Vec<crate::LiveSelect>,
     /// The reader's values of those, by the variables that stand for them.
@@ -222,6 +226,8 @@ impl<'a> Binder<'a> {
             is_trying: false,
             is_policy: false,
             any_reader: None,
+            is_formula: false,
+            other_names: RefCell::default(),
             policy_subqueries: Vec::new(),
             policy_members: Default::default(),
             random_uuid: None,

@@ -63,6 +63,8 @@ pub struct BoundPolicy {
     condition: Expr,
     pub subqueries: Vec<LiveSelect>,
     pub mentions: Vec<Mention>,
+    /// Its bare names that mean no column. A column that comes or goes may change that.
+    pub other_names: Vec<String>,
 }
 
 /// Binds one policy's condition. The result refers to the relation's columns by position.
@@ -115,7 +117,7 @@ pub fn bind_policy(
         scalar::check_constants(&condition)?;
         let (subqueries, mentions) =
             (std::mem::take(&mut binder.policy_subqueries), std::mem::take(&mut binder.mentions));
-        Ok(BoundPolicy { condition, subqueries, mentions })
+        Ok(BoundPolicy { condition, subqueries, mentions, other_names: binder.other_names.take() })
     })
 }
 
@@ -160,6 +162,7 @@ impl Binder<'_> {
             return Err(refusal());
         }
         self.mentions.append(&mut binder.mentions);
+        self.other_names.get_mut().append(binder.other_names.get_mut());
         let columns = bound.columns();
         let declared = context.declared(&bound.outputs[0]).map(|it| (0, it)).into_iter().collect();
         let plan = crate::optimize::optimize(&context, bound.rel, bound.outputs)?.plan;
@@ -177,11 +180,18 @@ impl Binder<'_> {
 
     /// Binds the functions that identify the reader, such as `current_user`. `None` for any other call.
     pub(super) fn reader_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
+        let is_her_name = args.is_empty() && ["current_user", "session_user", "user", "current_role"].contains(&name);
+        if is_her_name && self.is_formula {
+            return Err(Error::unsupported(format_args!("{name} in a table's definition"))
+                .hint("It would be one name for all writers. Write it in the INSERT, and check it with a policy."));
+        }
         let Some(reader) = self.context.reader else { return Ok(None) };
         match (name, args) {
-            ("current_user" | "session_user" | "user" | "current_role", [])
-                if self.is_policy || reader.obeys_policies() =>
-            {
+            // The system catalog has one user, who has her name.
+            ("pg_get_userbyid", [oid]) if !self.is_policy && reader.obeys_policies() => {
+                self.expr(oid).map(|_| Some(text(reader.role)))
+            }
+            _ if is_her_name && (self.is_policy || reader.obeys_policies()) => {
                 self.context.reads_claims.set(true);
                 Ok(Some(self.any_reader.map_or_else(|| text(reader.role), Var::expr)))
             }

@@ -192,7 +192,9 @@ impl Binder<'_> {
         let columns = || self.levels.iter().flat_map(|level| &level.scope.columns);
         let meant = self.table_meant(&table);
         let is_table = columns().any(|column| column.table.as_deref() == Some(meant));
-        (is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err()).then_some(table)
+        let is_row = is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err();
+        self.other_names.borrow_mut().extend((is_row && self.is_policy).then_some(name));
+        is_row.then_some(table)
     }
 
     /// The [`Named::row_marker`] of a table.

@@ -203,7 +203,10 @@ impl<'a> Binder<'a> {
             }
             Object::Procedure => system::procedures(),
             Object::Schema => system::schemas(self.context.catalog).map(|(oid, name)| (oid, name.to_owned())).collect(),
-            Object::Role => vec![(system::USER_OID, system::NAME.to_owned())],
+            Object::Role => {
+                let reader = self.context.reader.filter(|it| it.obeys_policies());
+                vec![(system::USER_OID, reader.map_or(system::NAME, |it| it.role).to_owned())]
+            }
         })
     }
 

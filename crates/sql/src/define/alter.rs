@@ -43,15 +43,14 @@ impl Definer<'_> {
                 (Action::RowSecurity { enables }, _) => self.set_row_security(relation, *enables)?,
                 (_, Relation::View(_)) => unreachable!("the grammar has these actions only for tables"),
                 (Action::AddColumn { column, if_not_exists }, Relation::Table(id)) => {
-                    self.add_column(id, column, *if_not_exists)?
+                    self.altering(&[relation].into(), |this| this.add_column(id, column, *if_not_exists))?
                 }
                 (Action::DropColumn { name, if_exists, cascade }, Relation::Table(id)) => {
                     let is_missing = position(&self.catalog.tables[&id].columns, name).is_err();
                     if *if_exists && is_missing {
                         false
                     } else {
-                        self.dropping_from(&[relation].into(), |this| this.drop_column(id, name, *cascade))
-                            .map(|()| true)?
+                        self.altering(&[relation].into(), |this| this.drop_column(id, name, *cascade)).map(|()| true)?
                     }
                 }
                 (Action::SetDefault(column, default), Relation::Table(id)) => {

@@ -88,7 +88,7 @@ pub struct Definer<'a> {
     refilled: BTreeSet<TableId>,
     /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
     cascaded: BTreeSet<Relation>,
-    /// The policies of each relation that read a table or a column which has been dropped.
+    /// The policies of each relation in which a name has lost its meaning, as by a drop.
     bereft_policies: BTreeMap<Relation, BTreeSet<String>>,
     /// The views that the present statement has dropped or replaced.
     removed_views: BTreeMap<ViewId, View>,
@@ -451,7 +451,7 @@ impl<'a> Definer<'a> {
             }
         }
         self.cascaded.extend(doomed.iter().filter(|_| cascade));
-        self.dropping_from(&doomed, |this| {
+        self.altering(&doomed, |this| {
             doomed.iter().for_each(|relation| this.remove(*relation));
             Ok(())
         })?;

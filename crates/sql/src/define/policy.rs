@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Catalog, Policy, Reader, Relation};
+use freshet_plan::{Catalog, Policy, Reader, Relation, SearchPath};
 
 use super::Definer;
 use crate::bind::{bind_policy, policy_condition};
@@ -86,27 +86,32 @@ impl Definer<'_> {
         }
     }
 
-    /// Drops something of these relations, and notes the policies that read it.
-    pub(super) fn dropping_from<T>(
+    /// Drops these relations or changes their columns, and notes the policies in which a name loses its meaning by that.
+    pub(super) fn altering<T>(
         &mut self,
         relations: &BTreeSet<Relation>,
-        drop: impl FnOnce(&mut Self) -> Result<T>,
+        alter: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let binds = |catalog: &Catalog, (relation, name): &(Relation, String)| {
-            let policy = catalog.policies.get(relation)?.get(name)?;
-            Some(policy_condition(catalog, *relation, policy, Reader::default()).is_ok())
+        let meaning = |catalog: &Catalog, relation: Relation, policy: &Policy| {
+            let bound = bind_policy(catalog, (relation, policy), &SearchPath::default(), Some(Reader::default()));
+            bound.ok().map(|bound| bound.other_names)
         };
         let mut sound = Vec::new();
         if relations.iter().any(|relation| matches!(relation, Relation::Table(_))) {
-            for (relation, policies) in &self.catalog.policies {
-                let concerned = policies.iter().filter(|(_, it)| it.has_subquery || relations.contains(relation));
-                sound.extend(concerned.map(|(name, _)| (*relation, name.clone())));
+            for (&relation, policies) in &self.catalog.policies {
+                for (name, policy) in policies.iter().filter(|(_, it)| it.has_subquery || relations.contains(&relation))
+                {
+                    sound
+                        .extend(meaning(self.catalog, relation, policy).map(|before| (relation, name.clone(), before)));
+                }
             }
         }
-        sound.retain(|policy| binds(self.catalog, policy) == Some(true));
-        let outcome = drop(self)?;
-        for (relation, name) in sound.into_iter().filter(|policy| binds(self.catalog, policy) == Some(false)) {
-            self.bereft_policies.entry(relation).or_default().insert(name);
+        let outcome = alter(self)?;
+        for (relation, name, before) in sound {
+            let policy = self.catalog.policies.get(&relation).and_then(|policies| policies.get(&name));
+            if policy.is_some_and(|policy| meaning(self.catalog, relation, policy) != Some(before)) {
+                self.bereft_policies.entry(relation).or_default().insert(name);
+            }
         }
         Ok(outcome)
     }
@@ -120,12 +125,12 @@ impl Definer<'_> {
             for (name, policy) in policies {
                 policy_condition(self.catalog, *relation, policy, Reader::default())
                     .map_err(|error| Error { message: format!("{} (in policy \"{name}\")", error.message), ..error })?;
-                // It would read a new table or column of that name, which is empty.
+                // It would read something else of that name.
                 if self.bereft_policies.get(relation).is_some_and(|names| names.contains(name)) {
                     return Err(Condition::DEPENDENT_OBJECTS
-                        .error(format!("cannot drop a table or a column that policy \"{name}\" reads"))
+                        .error(format!("a name in policy \"{name}\" would come to mean another table or column"))
                         .hint(
-                            "Drop the policy too, or give it its condition again with ALTER POLICY after the drop.",
+                            "Drop the policy, or give it its condition again with ALTER POLICY, in this request and before any write.",
                         ));
                 }
             }
