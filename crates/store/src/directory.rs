@@ -128,7 +128,7 @@ impl Directory {
 
     async fn blocking<T: Send + 'static>(
         &self,
-        threads: &'static FileThreads,
+        threads: &FileThreads,
         work: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let shared = Arc::clone(&self.0);

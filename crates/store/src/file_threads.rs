@@ -5,11 +5,10 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
 use tokio::task::{JoinError, spawn_blocking};
 
 /// Of one pool. Further requests wait.
@@ -18,20 +17,17 @@ const THREADS_MAX: usize = 32;
 /// the log would wait for a thread to start.
 const IDLE_MAX: Duration = Duration::from_secs(1);
 
-pub(crate) static READERS: FileThreads = FileThreads::new();
+pub(crate) static READERS: FileThreads = FileThreads(OnceLock::new());
 /// They are apart, so that writes which hang hold up no read.
-pub(crate) static WRITERS: FileThreads = FileThreads::new();
+pub(crate) static WRITERS: FileThreads = FileThreads(OnceLock::new());
 
-pub(crate) struct FileThreads {
-    pool: OnceLock<Runtime>,
-    turns: Semaphore,
-}
+pub(crate) struct FileThreads(OnceLock<Runtime>);
 
 /// Gives this process's directories threads of their own. Until then they use the caller's runtime, as a test with a paused
 /// clock needs.
 pub fn limit_file_threads() {
-    READERS.pool.get_or_init(|| pool("store-read"));
-    WRITERS.pool.get_or_init(|| pool("store-write"));
+    READERS.0.get_or_init(|| pool("store-read"));
+    WRITERS.0.get_or_init(|| pool("store-write"));
 }
 
 fn pool(name: &str) -> Runtime {
@@ -44,26 +40,23 @@ fn pool(name: &str) -> Runtime {
 }
 
 impl FileThreads {
-    const fn new() -> FileThreads {
-        FileThreads { pool: OnceLock::new(), turns: Semaphore::const_new(THREADS_MAX) }
-    }
-
-    /// Runs `work` on one of these threads. It waits for that outside the pool, whose queue would keep the bytes of all the
-    /// writes that are given up while the disk hangs.
-    pub async fn run<T: Send + 'static>(
-        &'static self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, JoinError> {
-        let Some(pool) = self.pool.get() else { return spawn_blocking(work).await };
-        let turn = self.turns.acquire().await.expect("it is never closed");
-        pool.spawn_blocking(move || (work(), turn).0).await
+    /// Runs `work` on one of these threads, unless it is given up first. The queue does not own it, or that would keep the
+    /// bytes of all the writes that are given up while the disk hangs.
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, JoinError> {
+        let work = Arc::new(Mutex::new(Some(work)));
+        let queued = Arc::downgrade(&work);
+        let run = move || {
+            let work = queued.upgrade()?.lock().expect("taking can't panic").take()?;
+            Some(work())
+        };
+        Ok(self.serve(async { spawn_blocking(run).await }).await?.expect("it is still wanted"))
     }
 
     /// Has the blocking tasks that `work` spawns run on these threads.
     pub async fn serve<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         poll_fn(|context| {
-            let _entered = self.pool.get().map(Runtime::enter);
+            let _entered = self.0.get().map(Runtime::enter);
             work.as_mut().poll(context)
         })
         .await
@@ -72,7 +65,7 @@ impl FileThreads {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Arc, Barrier};
+    use std::sync::Barrier;
 
     use futures::FutureExt;
 
@@ -80,22 +73,26 @@ mod tests {
 
     #[tokio::test]
     async fn hung_store_fills_gateway() {
-        static THREADS: FileThreads = FileThreads::new();
-        THREADS.pool.get_or_init(|| pool("test"));
-        let disk = Arc::new(Barrier::new(THREADS_MAX + 1));
-        for _ in 0..3 * THREADS_MAX {
+        static THREADS: FileThreads = FileThreads(OnceLock::new());
+        THREADS.0.get_or_init(|| pool("test"));
+        let (disk, bytes) = (Arc::new(Barrier::new(THREADS_MAX + 1)), Arc::new(()));
+        let hang = |_| {
             let disk = Arc::clone(&disk);
-            assert!(tokio::task::unconstrained(THREADS.run(move || disk.wait())).now_or_never().is_none());
-        }
-        assert_eq!(Arc::strong_count(&disk), 1 + THREADS_MAX);
+            THREADS.run(move || disk.wait())
+        };
+        let mut hanging = Vec::from_iter((0..THREADS_MAX).map(hang).map(Box::pin));
+        assert!(hanging.iter_mut().all(|write| write.now_or_never().is_none()));
+        let written = Arc::clone(&bytes);
+        assert!(THREADS.run(move || drop(written)).now_or_never().is_none());
+        assert_eq!(Arc::strong_count(&bytes), 1);
         disk.wait();
-        assert_eq!(THREADS.run(|| 7).await.unwrap(), 7);
+        futures::future::try_join_all(hanging).await.unwrap();
     }
 
     #[tokio::test]
     async fn occasional_requests_do_not_each_start_a_thread() {
-        static THREADS: FileThreads = FileThreads::new();
-        THREADS.pool.get_or_init(|| pool("test"));
+        static THREADS: FileThreads = FileThreads(OnceLock::new());
+        THREADS.0.get_or_init(|| pool("test"));
         let mut used = Vec::new();
         // A thread may rightly end if this one is held up, so it goes on until one has served twice.
         for _ in 0..100 {
