@@ -775,6 +775,15 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [3388](3388-seven-faults-where-requests-meet-ddl.md) Seven faults where requests meet DDL, expiry and ignored clauses
 - [3389](3389-drops-send-a-sound-fork-back.md) Drops of other tables send a sound fork back
 - [3390](3390-an-unnamed-claim-mixed-rows.md) An unnamed claim mixed two sets of rows
+- [3391](3391-a-client-made-a-short-key-from-now.md) A client made a short key from now()
+- [3392](3392-a-lost-right-was-called-a-failed-view.md) A lost right was called a failed view
+- [3393](3393-a-page-broke-ties-in-two-ways.md) A page broke ties in two ways
+- [3394](3394-a-policy-read-a-dropped-tables-namesake.md) A policy read a dropped table's namesake
+- [3395](3395-current-user-was-the-token-only-in-a-policy.md) current_user was the token only in a policy
+- [3396](3396-two-wrong-rows-across-an-upgrade.md) Two wrong rows across an upgrade
+- [3397](3397-three-ways-in-which-a-policy-hid-the-wrong-rows.md) Three ways in which a policy hid the wrong rows
+- [3398](3398-a-hung-store-filled-a-gateway.md) A hung store filled a gateway
+- [3399](3399-a-backup-passed-over-the-coordinators-note.md) A backup passed over the coordinator's note
 - [3400](3400-a-ring-knows-which-epochs-a-fork-has-skipped.md) A ring knows which epochs a fork has skipped
 - [3401](3401-a-recall-waits-for-no-team-that-is-behind.md) A recall waits for no team that is behind
 - [3402](3402-a-query-sees-every-answered-statement.md) A query sees every answered statement
@@ -1057,3 +1066,16 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4259](4259-a-refused-batch-shifted-a-replay.md) A refused batch shifted a replay, or cost the next batch
 - [4260](4260-three-values-changed-on-their-way-from-kafka.md) Three kinds of value changed on their way from Kafka
 - [4300](4300-tests-that-had-to-beat-a-clock.md) Tests that had to beat a clock
+- [4400](4400-a-stopped-table-keeps-its-own-time.md) A stopped table keeps its own time
+- [4401](4401-why-a-sinks-pool-still-stops-its-view-alone.md) Why a sink's pool still stops its view alone
+- [4450](4450-a-column-that-was-added-again-stayed-null.md) A sink's column that was added again stayed NULL
+- [4451](4451-a-filtered-view-kept-deleted-rows.md) A filtered view kept a sink's deleted rows
+- [4452](4452-where-postgresql-still-makes-a-sink-wait.md) Where PostgreSQL still makes a sink wait
+- [4453](4453-refusals-that-name-no-row.md) Refused records that name no row
+- [4454](4454-what-a-number-cannot-tell-of-a-batch.md) What a number can't tell of a batch
+- [4455](4455-a-replay-went-on-at-a-number-in-doubt.md) A replay went on at a number in doubt
+- [4456](4456-what-a-test-of-these-fixes-found.md) What a test of the fixes 4450 to 4455 found
+- [4500](4500-cases-that-failed-on-slow-cores.md) Cases that failed on slow cores
+- [4501](4501-a-thread-for-each-entry-of-the-log.md) A thread for each entry of the log
+- [4601](4601-a-worker-was-put-out-and-taken-back-at-once.md) A worker was put out and taken back at once
+- [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions

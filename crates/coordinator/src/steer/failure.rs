@@ -158,6 +158,13 @@ impl Doctor {
         let faults: Vec<(Rank, Fault)> = faults.collect();
         self.store_waits.is_loading = roster.progress(members).any(|it| it.is_none_or(|it| it.done.is_none()));
         let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
+        if !storeless.is_empty() {
+            // One that the others can't do without would be taken back at once, and all would begin their step again.
+            let is_other = |worker: &Identity| storeless.iter().all(|rank| members.workers[rank.index()] != *worker);
+            if !self.fits(&Vec::from_iter(takers(now, roster, members).filter(is_other)), members) {
+                storeless.clear();
+            }
+        }
         storeless.extend(self.misreader(now, roster, members));
         let hung = self.hung_members(now, roster, members);
         storeless.extend(&hung);

@@ -95,6 +95,17 @@ fn hung_disk_of_full_worker_stops_results_no_more() {
 }
 
 #[test]
+fn a_member_that_waits_for_the_store_is_given_up_only_if_the_others_can_do_without_it() {
+    for (essential_bytes, restart) in [(MEMORY / 4, Some((2, 0))), (MEMORY, None)] {
+        let mut bench = Bench::new(3);
+        bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = essential_bytes);
+        bench.run(5);
+        bench.vitals[2].store_wait_ms = 6000;
+        assert_eq!(bench.run(5), restart);
+    }
+}
+
+#[test]
 fn a_spare_worker_takes_over_from_an_only_member_whose_disk_hangs() {
     let mut bench = Bench::new(1);
     bench.vitals[0].disk_wait_ms = 6000;
