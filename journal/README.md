@@ -1077,5 +1077,6 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4456](4456-what-a-test-of-these-fixes-found.md) What a test of the fixes 4450 to 4455 found
 - [4500](4500-cases-that-failed-on-slow-cores.md) Cases that failed on slow cores
 - [4501](4501-a-thread-for-each-entry-of-the-log.md) A thread for each entry of the log
+- [4550](4550-the-last-check.md) The last check
 - [4601](4601-a-worker-was-put-out-and-taken-back-at-once.md) A worker was put out and taken back at once
 - [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions
