@@ -19,7 +19,7 @@ There were three builds, none with link-time optimization. *A* is `82755565`. *B
 | `audit/cases/run rest`, one case at a time | A for 162, B for 117 | 255 of 279 are gone, four known issues stand, and 20 others failed. |
 | `audit/run --seed 84554` | B | All eleven passed: `mayhem`, `during_moves`, `during_recovery`, `during_builds`, `moving_views`, `replicas`, `replaced_views`, `replaced_in_pools`, `altered_tables`, `expiring_build` and `runaway_views`. |
 | `audit/promises/check.py --seed 84555 --max-load=-1` | B | `shown_alerts`, `forks` and `swapped_schemas` passed. `stopped_table` and `skipping_forks` could not be played to their ends, and had no breach until then. |
-| `audit/cases/soak.py --minutes 45` | C | **It failed**, since one worker still grew. |
+| `audit/cases/soak.py --minutes 45` | C | It passed, but the gateways still grew slowly. |
 
 The upgrades and `chaos` were first started without their Python packages, and ended before any node ran.
 
@@ -32,7 +32,7 @@ The upgrades and `chaos` were first started without their Python packages, and e
 | `big_epoch_in_busy_fork_forces_snapshot` | It stood on A, and so did two of three repeats that printed its messages. The snapshot has the right number of rows. In those two the fork seems to have computed the large epoch alone, and in the third as part of a run. The cause was not found. **Open.** |
 | `resting_kernel_keeps_expired_columns` | It stood on B, and passed on A among the 121. Rows that are sent on both sides of a minute's start repeat it, and rows within one minute do not. `review_rest` asks for due work only once a minute, so the cluster rested 3 s after the second erasure. The worker's state shrinks only some 20 s of epochs after one. Asking at each review should mend it. **Open.** |
 | `slow_workers_restart_large_epoch` | It stood on A and on B. The epoch keeps its steps, but the team shrinks to one worker, which is soon slow too. **Open.** |
-| `slow_worker_is_relieved_late` | It stood twice on B. Beside other cases results took up to 10.1 s. With the six cores to itself they took 2.7 and 3.0 s, where P39 allows 2 s, while the host took about 15%. **Open.** |
+| `slow_worker_is_relieved_late` | It stood twice on B. Beside other cases results took up to 10.1 s. Beside only the soak they took 2.7 and 3.0 s, where P39 allows 2 s, while the host took about 15%. **Open.** |
 
 ## The other failures
 
@@ -42,7 +42,7 @@ The upgrades and `chaos` were first started without their Python packages, and e
 | `drop_leaves_store_full`, `drop_frees_nothing_without_reserve`, `drop_frees_nothing_on_full_disk` | On slow cores their views were forked off, so the disk was filled before their state was in it, and a drop had nothing to free. `f4be3051` did the same. | They now wait for that state, and passed on A. |
 | `slow_store_delays_leader` | The simulator was not beside the binary. | It passed with A's. |
 | `hung_swap_file`, `trial_keeps_killing_workers` | They ran out of time on A. Log entries took up to 3 s, and the second got through only three of its deaths. | Each passed once on B. |
-| `swapping_runaway_holds_up_pool` | A view waited 4.1 s, where 2 s are allowed, on full cores. | It passed beside one other case. |
+| `swapping_runaway_holds_up_pool` | A view waited 4.1 s, where 2 s are allowed, on full cores. | It passed beside the soak and at most one other case. |
 | `firewalled_joiners_stall_cluster` | Its 48 workers shared the six cores with other cases, and results were late for just over the allowed quarter of the time. | It was not repeated. |
 | `edit_of_ten_million_passes_memory` | The worker kept to its memory, but the edit was not done in time. A batch of a quarter of its rows took 25 s. | It was not repeated. |
 | `unrepeatable_epoch_is_netted`, a known issue | An assertion of its set-up failed after 181 s. | It was not traced. |
@@ -55,12 +55,12 @@ No node died, and the cluster was healthy at the end. In the part of the log tha
 
 | | 1 | 2 | 3 | 4 |
 | --- | --- | --- | --- | --- |
-| The coordinators | 27 and 24 | 32 and 31 | 30 and 32 | 33 and 32 |
-| The gateways | 49 and 31 | 80 and 40 | 91 and 46 | 96 and 53 |
-| The workers | 180 and 150 | 181 and 206 | 185 and 204 | **209** and 214 |
-| The state in the store | 22 | 42 | 46 | 50 |
+| The coordinators | 27 and 26 | 33 and 30 | 30 and 32 | 32 and 31 |
+| The gateways | 50 and 31 | 82 and 42 | 92 and 48 | 98 and 56 |
+| The workers | 187 and 200 | 179 and 202 | 209 and 217 | 207 and 212 |
+| The state in the store | 25 | 41 | 50 | 51 |
 
-The coordinators levelled off. The gateways still gained about half a MiB a minute, and one worker passed the soak's limit of a tenth. The catalogs grew by 1 MiB a quarter, probably by their list of dropped views, which ends at 10,000.
+The coordinators, the workers and the state levelled off, although the report of five minutes earlier had one worker growing. The gateways still gained about half a MiB a minute, which is within the soak's allowance. The catalogs grew by 1 MiB a quarter, probably by their list of dropped views, which ends at 10,000.
 C's idle threads still end after 50 ms, so **the soak has not run with the change of 4501**, which may cost memory.
 
 ## What was not run
