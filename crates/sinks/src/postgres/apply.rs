@@ -78,6 +78,9 @@ struct Part<'a> {
     /// Of the rows that are to go, and of those that are to get other values.
     deleted: Checksum,
     updated: Checksum,
+    /// If the table is a view, how many of the rows that stay have a written row's key, which no index matches.
+    /// They must not pass for written rows that it hides.
+    namesakes: i64,
     /// A unique index is checked row by row, so it may refuse an update for the sake of a row that is updated later.
     /// These are the columns of the indexes that have. A row that changes in one is *moved*: deleted, and put back.
     colliding: BTreeSet<usize>,
@@ -360,17 +363,39 @@ impl Staged<'_> {
         Ok(client.execute(&several, &[]).await? > 0)
     }
 
+    /// An expression for how many rows of the table meet a condition together with a written row.
+    fn count_matches(&self, conditions: impl Iterator<Item = String>) -> String {
+        let Staged { table, staging, .. } = self;
+        let count = |condition| {
+            format!(
+                " + (SELECT count(*) FROM {table} AS stored, {staging} AS staged WHERE NOT staged.is_deleted{condition})"
+            )
+        };
+        format!("(0{})", String::from_iter(conditions.map(count)))
+    }
+
+    /// As [`Part::namesakes`].
+    async fn count_namesakes(&self, client: &Client) -> Result<i64> {
+        if !self.description.is_view || self.replacements().next().is_none() {
+            return Ok(0);
+        }
+        let stays = |(same_key, is_replaced)| format!("{same_key} AND ({is_replaced}) IS NOT TRUE");
+        let count = self.count_matches(self.unindexed_keys().zip(self.replacements()).map(stays));
+        let counts = read_sums(client, &as_any_writer(&format!("SELECT pg_catalog.json_build_array({count})"))).await?;
+        Ok(counts.into_iter().flatten().flatten().sum())
+    }
+
     /// A view takes rows that its filter then hides, and no later deletion would find those. So many have been `written`.
-    async fn check_rows_are_shown(&self, client: &Client, written: i64) -> Result<()> {
+    async fn check_rows_are_shown(&self, client: &Client, written: i64, namesakes: i64) -> Result<()> {
         let Staged { table, staging, .. } = self;
         if !self.description.is_view {
             return Ok(());
         }
-        let lookups = self.unindexed_keys().map(|same_key| format!("true{same_key}")).chain([self.is_indexed_update()]);
-        let is_shown = lookups.map(|matches| format!("EXISTS (SELECT FROM {table} AS stored WHERE {matches})"));
-        let is_shown = Vec::from_iter(is_shown).join(" OR ");
+        let is_indexed = format!("EXISTS (SELECT FROM {table} AS stored WHERE {})", self.is_indexed_update());
+        let unindexed = self.count_matches(self.unindexed_keys());
+        let shown = format!("count(*) FILTER (WHERE {is_indexed}) + {unindexed} - {namesakes}");
         let hidden = format!(
-            "SELECT pg_catalog.json_build_array(least(count(*), {written}) - count(*) FILTER (WHERE {is_shown})) \
+            "SELECT pg_catalog.json_build_array(least(count(*), {written}) - ({shown})) \
              FROM {staging} AS staged WHERE NOT is_deleted"
         );
         // The filter must see the settings that a deletion has.
@@ -425,7 +450,8 @@ impl<'a> Part<'a> {
                 );
             }
         }
-        Ok(Part { staged, deleted, updated, colliding: BTreeSet::new(), long_keys })
+        let namesakes = staged.count_namesakes(client).await?;
+        Ok(Part { staged, deleted, updated, namesakes, colliding: BTreeSet::new(), long_keys })
     }
 
     /// Takes the sums that [`Self::add_to`] has asked for, and gives the change to the table's checksum.
@@ -445,7 +471,7 @@ impl<'a> Part<'a> {
         let moved = if self.colliding.is_empty() { Checksum::default() } else { next()? };
         let mut change = next()?;
         change.add(&moved, 1);
-        self.staged.check_rows_are_shown(client, change.rows).await?;
+        self.staged.check_rows_are_shown(client, change.rows, self.namesakes).await?;
         let written = client.query_one(&format!("SELECT count(*) FROM {staging} WHERE NOT is_deleted"), &[]).await?;
         let skipped = (written.try_get::<_, i64>(0)? - change.rows).max(0);
         if skipped > 0 {

@@ -19,6 +19,20 @@ pub const TREE: &str = "WITH RECURSIVE tree (oid) AS (SELECT to_regclass(unnest(
         SELECT refobjid FROM pg_rewrite JOIN pg_depend ON classid = 'pg_rewrite'::regclass AND objid = pg_rewrite.oid \
         WHERE ev_class = tree.oid AND ev_type = '1' AND refclassid = 'pg_class'::regclass) AS parts (part))";
 
+/// Follows [`TREE`] with the columns that each column of the table shows, through any number of views. Only a view's stored
+/// query tells that, in the nodes right within its outermost one. `$3` is [`QUERY_TOKEN`].
+const ORIGINS: &str = ", tokens AS (SELECT ev_class, token, sum(CASE token[1] WHEN '{' THEN 1 WHEN '}' THEN -1 END) \
+            OVER (PARTITION BY ev_class ORDER BY place) AS depth \
+        FROM tree JOIN pg_rewrite ON ev_class = tree.oid AND ev_type = '1', \
+            regexp_matches(ev_action::text, $3, 'g') WITH ORDINALITY AS found (token, place)), \
+    origins (name, oid, number) AS (SELECT attname, attrelid, attnum FROM pg_attribute \
+            WHERE attrelid = to_regclass($1[1]) AND attnum > 0 AND NOT attisdropped \
+        UNION SELECT name, token[3]::oid, token[4]::int2 FROM origins \
+            JOIN tokens ON (ev_class, token[2]::int2, depth) = (oid, number, 2))";
+/// An escaped character, a brace, or the number of a query's column with the relation and the number that it has there.
+const QUERY_TOKEN: &str =
+    r"\\.|([{}])|:resno (\d+) :resname (?:\\.|[^ \\])+ :ressortgroupref \d+ :resorigtbl (\d+) :resorigcol (\d+)";
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contents {
     pub identity: Identity,
@@ -56,6 +70,7 @@ pub struct Identity {
     /// The type of each column, also of those that the view lacks.
     pub types: BTreeMap<String, String>,
     /// The number of each column. One that is dropped and added again gets another, and loses its values within the same files.
+    /// For a view, it is the number in the table behind it.
     #[serde(default)]
     numbers: BTreeMap<String, i16>,
 }
@@ -126,10 +141,11 @@ impl Description {
                     AND NOT EXISTS (SELECT FROM pg_publication_tables \
                         WHERE tablename = relname AND to_regnamespace(quote_ident(schemaname)) = relnamespace)), \
                 EXISTS (SELECT FROM pg_class WHERE oid = to_regclass($1[1]) AND relkind = 'v'), \
-                (SELECT json_object_agg(attname, attnum)::text FROM pg_attribute \
-                    WHERE attrelid = to_regclass($1[1]) AND attnum > 0 AND NOT attisdropped)";
+                (SELECT coalesce(json_object_agg(name, number)::text, '{}') FROM origins JOIN pg_class USING (oid) \
+                    WHERE relkind NOT IN ('v', 'm'))";
         client.batch_execute(&format!("SELECT FROM {table} LIMIT 0")).await?;
-        let row = client.query_one(&format!("{TREE} {DESCRIBE}"), &[&vec![table], &receipts]).await?;
+        let row =
+            client.query_one(&format!("{TREE} {ORIGINS} {DESCRIBE}"), &[&vec![table], &receipts, &QUERY_TOKEN]).await?;
         let files = BTreeSet::from_iter(row.try_get::<_, Vec<u32>>(2)?);
         let (types, numbers) = (serde_json::from_str(row.try_get(4)?)?, serde_json::from_str(row.try_get(12)?)?);
         let identity = Identity { receipts: row.try_get(0)?, oid: row.try_get(1)?, files, types, numbers };
