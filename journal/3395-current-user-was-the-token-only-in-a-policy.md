@@ -11,5 +11,5 @@ A materialized view is planned once for all users, and keeps `freshet`.
 
 **Test.** The case.
 
-**What an independent test of the first version found.** The cases are in policy_names.py. `DEFAULT current_user` stored `freshet`, so the same `DELETE` took her rows by another way. A table's definition is planned once for all writers, so it now refuses the call. A default that was stored earlier can't be told from a constant, and the changelog has a step for it.
+**What an independent test of the first version found.** The cases are in policy_names.py. `DEFAULT current_user` stored `freshet`, so the same `DELETE` took her rows by another way. A table's definition is planned once for all writers, so it now refuses the call. A default that was stored earlier keeps giving `freshet`, and the changelog has a step for it. Its text still says `current_user`, so a dump of it does not load until it is changed.
 `regrole` and `pg_get_userbyid` still knew only `freshet`. And `current_role` without parentheses had always been `freshet`, even in a policy, which showed each token the administrator's rows.

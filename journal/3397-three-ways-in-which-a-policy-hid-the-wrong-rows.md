@@ -7,3 +7,5 @@
 - **`policys_subquery_is_compared_as_a_list`.** `x IN (SELECT y ..)` was bound as a list of constants, whose types give way to the column's. So `char(n)` against `text`, `varchar` against `char(n)` and `real` against `numeric` passed rows that the same condition in a `SELECT` did not. It is now bound as a comparison with a variable of the subquery's type, and the values take that variable's place at the end.
 
 The last fix has a cost that an independent test found. `json` has no `=`, in a query or in PostgreSQL, so a stored policy that compares it in this way no longer binds (`stored_policy_over_json_stops_binding`). It hides all rows, and the changelog has a step for it.
+
+`no_way_in_betrays_a_hidden_row` expected a session with `row_security = off` to get the filtered rows. It now demands the refusal for each of its queries, and then the same rows as before.

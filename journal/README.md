@@ -1075,8 +1075,11 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4454](4454-what-a-number-cannot-tell-of-a-batch.md) What a number can't tell of a batch
 - [4455](4455-a-replay-went-on-at-a-number-in-doubt.md) A replay went on at a number in doubt
 - [4456](4456-what-a-test-of-these-fixes-found.md) What a test of the fixes 4450 to 4455 found
+- [4460](4460-a-users-row-passed-for-a-hidden-one.md) A user's row passed for one that her view hid
+- [4461](4461-a-column-was-replaced-behind-a-view.md) A column that was replaced behind a view stayed NULL
 - [4500](4500-cases-that-failed-on-slow-cores.md) Cases that failed on slow cores
 - [4501](4501-a-thread-for-each-entry-of-the-log.md) A thread for each entry of the log
 - [4550](4550-the-last-check.md) The last check
+- [4600](4600-what-the-fixes-cost.md) What the fixes cost in speed, availability and formats
 - [4601](4601-a-worker-was-put-out-and-taken-back-at-once.md) A worker was put out and taken back at once
 - [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions

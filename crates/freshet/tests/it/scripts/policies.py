@@ -183,7 +183,7 @@ def attacks():
     assert rows(ann, own) == next(subscribe(ann, **{"query.q": own}))["views"]["q"]["rows"] == [["ann"]]
 
     session = connect(ann)
-    for spoof in ["SET request.jwt.claims = '{\"port\": 2}'", "SELECT set_config('request.jwt.claims', '{\"port\": 2}', false)", "SET ROLE root", "SET row_security = off"]:
+    for spoof in ["SET request.jwt.claims = '{\"port\": 2}'", "SELECT set_config('request.jwt.claims', '{\"port\": 2}', false)", "SET ROLE root"]:
         try:
             session.execute(spoof)
         except psycopg.Error:
@@ -209,6 +209,11 @@ def attacks():
         }.items():
             query = query.replace(" R", f" {relation}")
             assert rows(ann, query) == expected, query
+            session.execute("SET row_security = off")
+            try:
+                raise AssertionError((query, session.execute(query).fetchall()))
+            except psycopg.errors.InsufficientPrivilege:
+                session.execute("RESET row_security")
             assert sorted(map(list, session.execute(query))) == expected, query
         with session.cursor().copy(f"COPY (SELECT * FROM {relation}) TO STDOUT") as copy:
             assert sorted(row[0] for row in copy.rows()) == ["1", "2"]
