@@ -231,8 +231,15 @@ def snapshots(run, rng):
     seq_of = lambda key, newest: max(0, newest - (newest - key) % slices)  # Batch s rewrites the slice s % slices.
     numbers = itertools.count()
 
+    def has_each_been_done():
+        return all(outcomes[f"{kind.__name__} done"] for kind in clients)
+
+    def goes_on():
+        """The faults may rightly have ended every cursor, and one takes longer than they leave of the time."""
+        return time() < end or time() < end + 120 and not has_each_been_done()
+
     def write(rng):
-        for seq in itertools.takewhile(lambda _: time() < end, itertools.count(1)):
+        for seq in itertools.takewhile(lambda _: goes_on(), itertools.count(1)):
             rows = [{"id": key, "seq": seq, "pad": f"{seq:0384}"} for key in range(seq % slices, size, slices)]
             while cluster.send("stock", rows, f"producer=stock&seq={seq}", via=any_gateway(run, rng), timeout=3)[0] != 200 and not run.over:
                 sleep(0.1)
@@ -311,7 +318,7 @@ def snapshots(run, rng):
         written.append(n + 1)
 
     def client(rng, transaction):
-        while time() < end:
+        while goes_on():
             try:
                 link = Postgres(cluster, any_gateway(run, rng), timeout=15)
                 with link.link, link.file:
@@ -334,7 +341,7 @@ def snapshots(run, rng):
     (total,), = run.must("SELECT n FROM counter")["rows"]
     run.check("P10 P90", len(set(written)) == len(written) <= total <= len(written) + outcomes["unsure"], f"the counter is {total}, after the answered values {written}")
     run.note(str(dict(sorted(outcomes.items()))))
-    assert all(outcomes[f"{kind.__name__} done"] for kind in clients), "too little got through"
+    assert has_each_been_done(), "too little got through"
 
 
 @scenario(gateways=3)
