@@ -236,7 +236,7 @@ def snapshots(run, rng):
 
     def goes_on():
         """The faults may rightly have ended every cursor, and one takes longer than they leave of the time."""
-        return time() < end or time() < end + 120 and not has_each_been_done()
+        return time() < end or time() < end + 30 and not has_each_been_done()
 
     def write(rng):
         for seq in itertools.takewhile(lambda _: goes_on(), itertools.count(1)):
