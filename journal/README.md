@@ -1083,4 +1083,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4600](4600-what-the-fixes-cost.md) What the fixes cost in speed, availability and formats
 - [4601](4601-a-worker-was-put-out-and-taken-back-at-once.md) A worker was put out and taken back at once
 - [4602](4602-no-cursor-got-through-the-faults.md) No cursor got through a scenario's faults
+- [4603](4603-an-aborted-worker-died-before-it-started-afresh.md) An aborted worker died before it started afresh
 - [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions

@@ -124,7 +124,9 @@ pub async fn run(flags: Flags) -> Result<()> {
         run.instrument(tracing::info_span!("seat", team = %replica))
     };
     let exit = tokio::select! {
-        exit = process.serve(first, open) => exit,
+        exit = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(process.serve(first, open))) => {
+            exit.unwrap_or_else(exit_after_panic)
+        }
         () = closed.until_one_is_lost() => Exit::EngineLost,
     };
     match exit {
@@ -133,6 +135,15 @@ pub async fn run(flags: Flags) -> Result<()> {
             Ok(())
         }
         Exit::EngineLost => Err(afresh().exec()).context("the worker could not start itself afresh"),
+    }
+}
+
+/// An operator that has aborted keeps its memory, and may leave none for a thread to read the store. Tokio then panics,
+/// before the worker has had the time to start afresh.
+fn exit_after_panic(panic: Box<dyn std::any::Any + Send>) -> Exit {
+    match panic.downcast_ref::<String>() {
+        Some(message) if message.starts_with("OS can't spawn worker thread") => Exit::EngineLost,
+        _ => std::panic::resume_unwind(panic),
     }
 }
 
