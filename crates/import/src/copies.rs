@@ -1,10 +1,11 @@
-//! Earlier formats said only in marks of the log what had been copied from PostgreSQL.
+//! Formats 2 and 3 said only in marks of the log what had been copied from PostgreSQL.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use freshet_format4::common::Epoch;
 use freshet_plan::Catalog;
-use freshet_protocol::{CatalogVersion, Epoch};
+use freshet_protocol::CatalogVersion;
 
 /// The low bits of a table's mark count the columns that it was copied with, unless a new copy is due.
 const COLUMNS_MASK: u64 = 0xffff;

@@ -5,19 +5,20 @@ use freshet_protocol::version::{self, Format};
 use freshet_protocol::{Epoch, Extent};
 use freshet_store::{Store, StoreError};
 use serde::de::DeserializeOwned;
-use {freshet_format2 as format2, freshet_format3 as format3};
+use {freshet_format2 as format2, freshet_format3 as format3, freshet_format4 as format4};
 
 use crate::repeats::Repeats;
 use crate::tree::Tree;
-use crate::{ImportError, convert, from_format_2};
+use crate::{ImportError, convert, from_format_2, from_format_3};
 
 type Result<T, E = ImportError> = std::result::Result<T, E>;
 
 /// A released format that is older than this build's.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Earlier {
     Two = 2,
     Three = 3,
+    Four = 4,
 }
 
 impl Earlier {
@@ -25,6 +26,7 @@ impl Earlier {
         match format {
             format2::FORMAT => Earlier::Two,
             format3::FORMAT => Earlier::Three,
+            format4::FORMAT => Earlier::Four,
             _ => unreachable!("a store of format {format} is not opened for an import"),
         }
     }
@@ -36,6 +38,23 @@ pub struct OldBlock<'a> {
     pub store: &'a Store,
     pub extent: Extent,
     pub bytes: &'a [u8],
+}
+
+/// From format 3 on, the views' queries and the teams' plans are stored apart from the rest of a catalog.
+macro_rules! joined_sections {
+    ($block:ident, $frozen:ident) => {{
+        let $frozen::catalog::StoredCatalog { mut rest, queries, plans } = $block.decode($block.bytes)?;
+        for (id, (sql, plan)) in $block.decode::<$frozen::catalog::Queries>(&queries)? {
+            rest.views.entry(id).and_modify(|view| {
+                view.sql = sql;
+                view.materialized.iter_mut().zip(plan).for_each(|(materialized, plan)| materialized.plan = plan);
+            });
+        }
+        for (team, plan) in plans {
+            rest.plans.by_team.insert(team, $block.decode(&plan)?);
+        }
+        rest
+    }};
 }
 
 impl OldBlock<'_> {
@@ -52,7 +71,8 @@ impl OldBlock<'_> {
                 from_format_2::admit(&old)?;
                 from_format_2::catalog(&old)
             }
-            Earlier::Three => convert::catalog(&self.joined_sections()?),
+            Earlier::Three => from_format_3::catalog(&joined_sections!(self, format3)),
+            Earlier::Four => convert::catalog(&joined_sections!(self, format4)),
         }
     }
 
@@ -60,42 +80,29 @@ impl OldBlock<'_> {
     pub fn earlier_catalog(&self, newest: &Catalog, repeats: &mut Repeats) -> Result<Catalog> {
         let mut catalog = match self.format {
             Earlier::Two => from_format_2::keep_meanings(repeats.reshape_format_2(self.decode(self.bytes)?)?),
-            Earlier::Three => repeats.reshape_format_3(self.joined_sections()?)?,
+            Earlier::Three => repeats.reshape_format_3(joined_sections!(self, format3))?,
+            Earlier::Four => repeats.reshape_format_4(joined_sections!(self, format4))?,
         };
-        catalog.outdated.clone_from(&newest.outdated);
-        for (id, table) in &newest.tables {
+        catalog.outdated.extend(&newest.outdated);
+        for (id, table) in newest.tables.iter().filter(|_| self.format == Earlier::Two) {
             let finite_for = &table.alterations.finite_for;
             catalog.tables.entry(*id).and_modify(|earlier| earlier.alterations.finite_for.clone_from(finite_for));
         }
         Ok(catalog)
     }
 
-    /// Format 3 stores the views' queries and the teams' plans apart from the rest of a catalog.
-    fn joined_sections(&self) -> Result<format3::catalog::Catalog> {
-        let format3::catalog::StoredCatalog { mut rest, queries, plans } = self.decode(self.bytes)?;
-        for (id, (sql, plan)) in self.decode::<format3::catalog::Queries>(&queries)? {
-            rest.views.entry(id).and_modify(|view| {
-                view.sql = sql;
-                view.materialized.iter_mut().zip(plan).for_each(|(materialized, plan)| materialized.plan = plan);
-            });
-        }
-        for (team, plan) in plans {
-            rest.plans.by_team.insert(team, self.decode(&plan)?);
-        }
-        Ok(rest)
-    }
-
     pub fn page(&self) -> Result<freshet_protocol::work::Page> {
         convert::page(&match self.format {
             Earlier::Two => from_format_2::page(&self.decode(self.bytes)?)?,
-            Earlier::Three => self.decode(self.bytes)?,
+            Earlier::Three | Earlier::Four => self.decode(self.bytes)?,
         })
     }
 
     pub fn index(&self) -> Result<freshet_protocol::index::Index> {
         convert::index(&match self.format {
-            Earlier::Two => from_format_2::index(&self.decode(self.bytes)?)?,
-            Earlier::Three => self.decode(self.bytes)?,
+            Earlier::Two => from_format_3::index(&from_format_2::index(&self.decode(self.bytes)?)?)?,
+            Earlier::Three => from_format_3::index(&self.decode(self.bytes)?)?,
+            Earlier::Four => self.decode(self.bytes)?,
         })
     }
 }
@@ -120,11 +127,11 @@ pub trait OldLedger: Default + DeserializeOwned {
     fn extend(&mut self, entry: &Self::Entry) -> bool;
 
     /// `newest` is the catalog that is in effect.
-    fn into_format_3(self, newest: &Catalog) -> Result<format3::log::Ledger>;
+    fn into_format_4(self, newest: &Catalog) -> Result<format4::log::Ledger>;
 }
 
 macro_rules! old_ledger {
-    ($frozen:ident, $format:expr, $into_format_3:expr) => {
+    ($frozen:ident, $format:expr, $into_format_4:expr) => {
         impl OldLedger for $frozen::log::Ledger {
             const FORMAT: Earlier = $format;
             type Entry = $frozen::log::Entry;
@@ -143,12 +150,13 @@ macro_rules! old_ledger {
                 follows
             }
 
-            fn into_format_3(self, newest: &Catalog) -> Result<format3::log::Ledger> {
-                $into_format_3(self, newest)
+            fn into_format_4(self, newest: &Catalog) -> Result<format4::log::Ledger> {
+                $into_format_4(self, newest)
             }
         }
     };
 }
 
-old_ledger!(format2, Earlier::Two, |ledger, newest| from_format_2::ledger(&ledger, newest));
-old_ledger!(format3, Earlier::Three, |ledger, _| Ok(ledger));
+old_ledger!(format2, Earlier::Two, |ledger, newest| from_format_3::ledger(&from_format_2::ledger(&ledger, newest)?));
+old_ledger!(format3, Earlier::Three, |ledger, _| from_format_3::ledger(&ledger));
+old_ledger!(format4, Earlier::Four, |ledger, _| Ok(ledger));

@@ -1,4 +1,4 @@
-//! What each value of format 2 became in format 3, from which [`convert`] takes it on. Both formats are frozen, so a change to
+//! What each value of format 2 became in format 3, from which [`from_format_3`] takes it on. Both formats are frozen, so a change to
 //! a live type needs no edit here.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use freshet_plan::{ALL_SCHEMAS, Catalog, Relation, RowSecurity};
 use freshet_protocol::{TableId, VNODES};
 
 use crate::tree::{EMPTY, EMPTY_MAP, NONE, Tree};
-use crate::{ImportError, convert};
+use crate::{ImportError, from_format_3};
 
 type Result<T> = std::result::Result<T, ImportError>;
 
@@ -33,7 +33,7 @@ pub fn admit(newest: &old::catalog::Catalog) -> Result<()> {
 pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut catalog = keep_meanings(reshape_catalog(old)?);
     crate::finite_times::require(&mut catalog);
-    convert::complete_catalog(catalog)
+    from_format_3::complete_catalog(catalog)
 }
 
 /// Gives a catalog the fields of the live types.
@@ -121,7 +121,7 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
         let version = Tree::of(version).into_type()?;
         catalog.replan = Some(new::Replan { version, earlier_strategy: catalog.strategy });
     }
-    convert::reshape_catalog(&catalog)
+    from_format_3::reshape_catalog(&catalog)
 }
 
 /// Rewrites the rights, policies and queries that would mean something else today.

@@ -1,12 +1,12 @@
-//! Imports a store of format 2 or 3: in place, by [`Upgrade`], or into another store, by [`restore`].
+//! Imports a store of format 2, 3 or 4: in place, by [`Upgrade`], or into another store, by [`restore`].
 //!
 //! Batches and state are kept as they are, so no view is computed again, and none loses rows that have expired. Only the
 //! ledger and the catalogs, pages and indexes that it refers to are written anew. All of that is first made in memory,
 //! so whatever can't be carried over is refused before anything is written.
 //!
-//! - `read` adds up the old log, with the frozen code of `freshet-format2` or `freshet-format3`.
-//! - `from_format_2` turns values of format 2 into those of format 3.
-//! - `convert` turns values of format 3 into live ones. Whoever changes a stored type says there what an old store gets.
+//! - `read` adds up the old log, with the frozen code of its format, such as `freshet-format4`.
+//! - `from_format_2` turns values of format 2 into those of format 3, and `from_format_3` those into format 4's.
+//! - `convert` turns values of format 4 into live ones. Whoever changes a stored type says there what an old store gets.
 //! - `rewrite` converts a ledger together with all that it refers to.
 
 mod convert;
@@ -14,6 +14,7 @@ mod copies;
 mod earlier;
 mod finite_times;
 mod from_format_2;
+mod from_format_3;
 mod outdated;
 mod read;
 mod repeats;
@@ -59,19 +60,7 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Imp
     match Found::unless_failing_for(from, PATIENCE).await {
         Err(OpenError::Earlier { found: format, .. }) => {
             let found = read::open(from, format).await?;
-            let store = &found.store;
-            let import = async {
-                match Earlier::of(format) {
-                    Earlier::Two => {
-                        rewrite::<freshet_format2::log::Ledger>(store, read::ledger(store).await?, Purpose::Restore)
-                            .await
-                    }
-                    Earlier::Three => {
-                        rewrite::<freshet_format3::log::Ledger>(store, read::ledger(store).await?, Purpose::Restore)
-                            .await
-                    }
-                }
-            };
+            let import = rewrite(&found.store, Earlier::of(format), Purpose::Restore);
             let imported = unless_failing(&[&found], import).await?;
             Ok(restore_found(&found, Some(&imported), to, now).await?)
         }

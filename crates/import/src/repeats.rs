@@ -7,9 +7,9 @@ use std::sync::Arc;
 use freshet_plan::{Catalog, Node, NodeId, View};
 use freshet_protocol::{ViewId, version};
 use serde::Serialize;
-use {freshet_format2 as format2, freshet_format3 as format3};
+use {freshet_format2 as format2, freshet_format3 as format3, freshet_format4 as format4};
 
-use crate::{ImportError, convert, from_format_2};
+use crate::{ImportError, convert, from_format_2, from_format_3};
 
 /// The parts of all catalogs that have been reshaped so far.
 #[derive(Default)]
@@ -32,8 +32,16 @@ impl Repeats {
         Ok(self.fill(from_format_2::reshape_catalog(&old)?, views, nodes))
     }
 
-    /// As [`convert::reshape_catalog`].
+    /// As [`from_format_3::reshape_catalog`].
     pub fn reshape_format_3(&mut self, mut old: format3::catalog::Catalog) -> Result<Catalog, ImportError> {
+        let views = set_aside(&self.views, &mut old.views, |id| ViewId(id.0));
+        let plans = old.plans.by_team.values_mut();
+        let nodes = plans.map(|it| set_aside(&self.nodes, &mut it.graph.nodes, |id| NodeId(id.0))).collect();
+        Ok(self.fill(from_format_3::reshape_catalog(&old)?, views, nodes))
+    }
+
+    /// As [`convert::reshape_catalog`].
+    pub fn reshape_format_4(&mut self, mut old: format4::catalog::Catalog) -> Result<Catalog, ImportError> {
         let views = set_aside(&self.views, &mut old.views, |id| ViewId(id.0));
         let plans = old.plans.by_team.values_mut();
         let nodes = plans.map(|it| set_aside(&self.nodes, &mut it.graph.nodes, |id| NodeId(id.0))).collect();
@@ -83,13 +91,19 @@ mod tests {
     #[test]
     fn upgrade_converts_every_recent_catalog_anew() {
         let mut repeats = Repeats::default();
-        for mut old in samples::<format3::catalog::Catalog>(100) {
+        for mut old in samples::<format4::catalog::Catalog>(100) {
             let whole = convert::reshape_catalog(&old).unwrap().encode();
-            (0..2).for_each(|_| assert!(repeats.reshape_format_3(old.clone()).unwrap().encode() == whole));
+            (0..2).for_each(|_| assert!(repeats.reshape_format_4(old.clone()).unwrap().encode() == whole));
             set_aside(&repeats.views, &mut old.views, |id| id.0);
             assert!(old.views.is_empty(), "no view is converted again");
         }
         assert!(!repeats.views.is_empty() && !repeats.nodes.is_empty());
+
+        let mut repeats = Repeats::default();
+        for old in samples::<format3::catalog::Catalog>(100) {
+            let whole = from_format_3::reshape_catalog(&old).unwrap().encode();
+            (0..2).for_each(|_| assert!(repeats.reshape_format_3(old.clone()).unwrap().encode() == whole));
+        }
 
         let mut repeats = Repeats::default();
         for old in samples::<format2::catalog::Catalog>(100) {

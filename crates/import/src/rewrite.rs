@@ -4,19 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use freshet_coordinator::{Census, Imported, Ledger};
-use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::{Extent, Kind};
 use freshet_store::{Block, Store};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::memory::InMemory;
 
 use crate::copies::note_copies;
-use crate::earlier::{OldBlock, OldLedger};
-use crate::read::READS_MAX;
+use crate::earlier::{Earlier, OldBlock, OldLedger};
+use crate::read::{self, READS_MAX};
 use crate::repeats::Repeats;
-use crate::topics::note_topics;
 use crate::tree::Tree;
-use crate::{ImportError, convert};
+use crate::{ImportError, convert, from_format_3};
 
 /// Blocks share an object up to this size, so that thousands of pages take few writes. An object is collected only once
 /// none of its blocks is needed.
@@ -31,7 +29,19 @@ pub enum Purpose {
     Restore,
 }
 
-pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> Result<Imported, ImportError> {
+pub async fn rewrite(store: &Store, format: Earlier, purpose: Purpose) -> Result<Imported, ImportError> {
+    match format {
+        Earlier::Two => rewrite_from::<freshet_format2::log::Ledger>(store, purpose).await,
+        Earlier::Three => rewrite_from::<freshet_format3::log::Ledger>(store, purpose).await,
+        Earlier::Four => rewrite_from::<freshet_format4::log::Ledger>(store, purpose).await,
+    }
+}
+
+async fn rewrite_from<L: OldLedger>(store: &Store, purpose: Purpose) -> Result<Imported, ImportError> {
+    let old: L = match purpose {
+        Purpose::Upgrade => read::ledger_to_continue(store).await?,
+        Purpose::Restore => read::ledger(store).await?,
+    };
     let (format, end) = (L::FORMAT, old.end());
     let newest = match end.catalog {
         Some(extent) => {
@@ -40,12 +50,12 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> R
         }
         None => Default::default(),
     };
-    let mut ledger = convert::ledger(&old.into_format_3(&newest)?)?;
+    let old = old.into_format_4(&newest)?;
+    let (mut ledger, marks) = (convert::ledger(&old)?, old.producers);
     if purpose == Purpose::Restore {
         ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
     }
-    note_topics(&mut ledger.producers);
-    let (mut ledger, marks) = (Tree::of(&ledger), ledger.producers);
+    let mut ledger = Tree::of(&ledger);
     let mut extents = BTreeSet::<Extent>::new();
     ledger.replace("Extent", |extent| {
         extents.insert(extent);
@@ -62,7 +72,7 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> R
             Kind::Catalog => {
                 let is_newest = Some(old.extent) == end.catalog;
                 let catalog = if is_newest { newest.clone() } else { old.earlier_catalog(&newest, &mut repeats)? };
-                Block::pack(&note_copies(catalog, &marks).encode())
+                Block::pack(&if format < Earlier::Four { note_copies(catalog, &marks) } else { catalog }.encode())
             }
             Kind::History => Block::of(&old.page()?),
             // A ledger refers to state only through indexes.
@@ -91,9 +101,8 @@ pub async fn rewrite<L: OldLedger>(store: &Store, old: L, purpose: Purpose) -> R
     let mut ledger: Ledger = ledger.into_type()?;
     let censuses: BTreeMap<_, _> = censuses.into_iter().map(|(extent, census)| (places[&extent], census)).collect();
     ledger.pages.iter_mut().for_each(|page| page.census = censuses[&page.extent]);
-    for rules in ledger.team_rules.iter_mut().filter(|rules| newest.sinks.are_kept_by_first_team(&rules.name)) {
-        rules.owed_to_sinks = OwedToSinks::SavedEpochs;
-        rules.outlasting = newest.outlasting_views(&rules.name);
+    if format < Earlier::Four {
+        from_format_3::complete_ledger(&mut ledger, &newest);
     }
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }

@@ -1,4 +1,4 @@
-//! Earlier formats kept nothing of what a Kafka topic's rows had shown of its keys.
+//! Formats 2 and 3 kept nothing of what a Kafka topic's rows had shown of its keys.
 
 use crate::copies::Marks;
 
@@ -16,7 +16,7 @@ pub fn note_topics(marks: &mut Marks) {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::Epoch;
+    use freshet_format4::common::Epoch;
 
     use super::*;
 

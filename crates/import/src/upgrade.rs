@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::ImportError;
 use crate::earlier::Earlier;
-use crate::read::{self, entry_path, ledger_to_continue};
+use crate::read::{self, entry_path};
 use crate::rewrite::{Purpose, rewrite};
 
 /// Unless it rests, a leader writes an entry once a second, and a standby takes over from a silent one in less than this.
@@ -69,16 +69,7 @@ impl Upgrade {
             if has_leader(store, format).await {
                 return Err(ImportError::Running(location.to_owned()));
             }
-            match format {
-                Earlier::Two => {
-                    rewrite::<freshet_format2::log::Ledger>(store, ledger_to_continue(store).await?, Purpose::Upgrade)
-                        .await
-                }
-                Earlier::Three => {
-                    rewrite::<freshet_format3::log::Ledger>(store, ledger_to_continue(store).await?, Purpose::Upgrade)
-                        .await
-                }
-            }
+            rewrite(store, format, Purpose::Upgrade).await
         };
         let mut imported = unless_failing(&[&found], import).await?;
         let fence = read::place_of_fence(store, format, imported.ledger.next_entry).await;

@@ -5,7 +5,7 @@
 //! when they connect, and a node refuses any but its own [`FORMAT`]. `freshet upgrade` imports a store of an earlier one.
 //!
 //! To change a type that is stored or sent:
-//! 1. If [`FORMAT`] has been [`RELEASED`], first freeze its stored types in a crate like `freshet-format3`, and raise
+//! 1. If [`FORMAT`] has been [`RELEASED`], first freeze its stored types in a crate like `freshet-format4`, and raise
 //!    the number.
 //! 2. Change the type. If it is stored, say in `crates/import/src/convert.rs` what an old store gets.
 //! 3. Run `scripts/record-formats --unreleased`. That gives the format a new [`revision`], and nodes and stores of
@@ -27,9 +27,9 @@ use serde::de::DeserializeOwned;
 pub type Format = u16;
 
 /// The only format that this build's nodes read and write.
-pub const FORMAT: Format = 4;
+pub const FORMAT: Format = 5;
 /// The newest format that a release has. It and all earlier ones never change again.
-pub const RELEASED: Format = 3;
+pub const RELEASED: Format = 4;
 /// The oldest format that `freshet upgrade` imports. It is never raised.
 pub const OLDEST_IMPORTED: Format = 2;
 
@@ -82,6 +82,6 @@ mod tests {
 
     #[test]
     fn a_released_format_keeps_its_revision() {
-        assert_eq!([revision(2), revision(3)], ["399ecddd", "222c27b9"]);
+        assert_eq!([revision(2), revision(3), revision(4)], ["399ecddd", "222c27b9", "6cdb5c45"]);
     }
 }

@@ -97,13 +97,13 @@ impl Ledger {
 }
 
 impl Checkpoint {
-    pub(crate) fn kept_state(&self, team: &TeamId) -> KeptState {
+    pub fn kept_state(&self, team: &TeamId) -> KeptState {
         KeptState { team: team.clone(), epoch: self.epoch, catalog: self.catalog, built: self.built }
     }
 }
 
 impl Keep {
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Kept> {
+    pub fn iter(&self) -> impl Iterator<Item = &Kept> {
         self.items.iter().map(|(kept, _)| kept)
     }
 }
