@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use std::io::Write as _;
 use std::sync::Arc;
 
-use apache_avro::Schema;
 use apache_avro::reader::datum::GenericDatumReader;
-use apache_avro::schema::{DecimalSchema, InnerDecimalSchema, NamesRef, RecordField, ResolvedSchema, UuidSchema};
+use apache_avro::schema::{DecimalSchema, NamesRef, RecordField, ResolvedSchema};
 use apache_avro::types::Value as Avro;
+use apache_avro::{BigDecimal, Schema, Uuid};
 use freshet_formats::{FieldNames, write_value};
 use freshet_plan::{Envelope, Table, Type, Value};
 use num_bigint::BigInt;
 
 use super::debezium::{self, Hints};
-use super::schema::{Pruned, json_bytes};
+use super::schema::{self, Pruned, json_bytes};
 
 /// The largest string or list in one record. The library allocates the size that a record declares before it reads the
 /// data, so this must be bounded. It also bounds a record's size as JSON.
@@ -41,6 +41,9 @@ pub(super) struct SchemaId {
 pub(super) struct WriterSchema {
     /// The schemas that this one refers to, in dependency order, and last this schema itself.
     parts: Vec<Schema>,
+    /// The same with strings and bytes in place of UUIDs and decimals, if it has any. Datums are decoded with these, so that
+    /// a bad value fails only the field that has it.
+    raw_parts: Option<Vec<Schema>>,
     /// What it is instead, if it has no parts.
     pub protobuf: Option<super::protobuf::Schema>,
     pub hints: Arc<Hints>,
@@ -94,7 +97,14 @@ pub(super) fn list_of(item: String) -> String {
 
 impl WriterSchema {
     pub fn of_protobuf(schema: super::protobuf::Schema, bytes: usize) -> Self {
-        WriterSchema { parts: Vec::new(), protobuf: Some(schema), hints: Arc::default(), bytes, digest: 0 }
+        WriterSchema {
+            parts: Vec::new(),
+            raw_parts: None,
+            protobuf: Some(schema),
+            hints: Arc::default(),
+            bytes,
+            digest: 0,
+        }
     }
 
     pub fn with_digest(self, digest: u64) -> Self {
@@ -120,22 +130,24 @@ impl WriterSchema {
         if references.iter().map(String::as_str).chain([text]).any(|text| json_bytes(text) > room_bytes) {
             return Err(TooLarge);
         }
-        let Pruned { root, references: pruned, heap_bytes, stack_bytes } = match Pruned::new(text, references) {
+        let Pruned { texts, raw_texts, heap_bytes, stack_bytes } = match Pruned::new(text, references) {
             Ok(pruned) if pruned.heap_bytes + pruned.stack_bytes > room_bytes => return Err(TooLarge),
             Ok(pruned) => pruned,
             Err(why) => return Ok(Err(why)),
         };
         apache_avro::util::max_allocation_bytes(ALLOCATION_BYTES_MAX);
-        let parse = || Schema::parse_str_with_list(&root, &pruned).map_err(|error| error.to_string());
-        Ok(stacker::grow(stack_bytes, parse).map(|(root, mut parts)| {
-            parts.push(root);
-            WriterSchema {
-                parts,
+        Ok(stacker::grow(stack_bytes, || {
+            let parsed = WriterSchema {
+                parts: schema::parse(&texts)?,
+                raw_parts: raw_texts.as_ref().map(schema::parse).transpose()?,
                 protobuf: None,
                 hints: Hints::of_avro(text, references).into(),
                 bytes: heap_bytes + text.len(),
                 digest: 0,
-            }
+            };
+            // No record is to blame if the names can't be resolved.
+            Reader::new(&parsed, None)?;
+            Ok(parsed)
         }))
     }
 }
@@ -192,6 +204,9 @@ impl Use<'_> {
 pub(super) struct Reader<'a> {
     root: &'a Schema,
     resolved: ResolvedSchema<'a>,
+    /// The same of [`WriterSchema::raw_parts`].
+    raw_root: &'a Schema,
+    raw_resolved: ResolvedSchema<'a>,
     datums: GenericDatumReader<'a>,
     pub hints: &'a Arc<Hints>,
     /// Without one, every field is read.
@@ -203,16 +218,18 @@ pub(super) struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     pub fn new(schema: &'a WriterSchema, purpose: Option<Use<'a>>) -> Result<Reader<'a>, String> {
-        let root = schema.parts.last().expect("a schema is its own last part");
-        let resolve =
-            || ResolvedSchema::new_with_schemata(schema.parts.iter().collect()).map_err(|why| why.to_string());
-        let datums = GenericDatumReader::builder(root).resolved_writer_schemata(resolve()?).build();
+        let raw_parts = schema.raw_parts.as_ref().unwrap_or(&schema.parts);
+        let [root, raw_root] = [&schema.parts, raw_parts].map(|it| it.last().expect("a schema is its own last part"));
+        let resolve = |parts: &'a [Schema]| {
+            ResolvedSchema::new_with_schemata(parts.iter().collect()).map_err(|why| why.to_string())
+        };
+        let datums = GenericDatumReader::builder(raw_root).resolved_writer_schemata(resolve(raw_parts)?).build();
         let datums = datums.map_err(|why| why.to_string())?;
-        let resolved = resolve()?;
+        let (resolved, raw_resolved) = (resolve(&schema.parts)?, resolve(raw_parts)?);
         // Debezium's records are checked once their encodings are decoded.
         let plain = purpose.filter(|it| it.envelope == Envelope::None && !schema.hints.is_flattened);
         let columns = plain.map(|it| it.columns(root, resolved.get_names())).unwrap_or_default();
-        Ok(Reader { root, resolved, datums, hints: &schema.hints, purpose, columns })
+        Ok(Reader { root, resolved, raw_root, raw_resolved, datums, hints: &schema.hints, purpose, columns })
     }
 
     pub fn to_json(&self, whole: &[u8]) -> Result<Vec<u8>, String> {
@@ -221,7 +238,7 @@ impl<'a> Reader<'a> {
         if !datum.is_empty() {
             return Err("it is not valid Avro: there are bytes after its end".to_owned());
         }
-        if may_have_long_number(whole) && skip(&mut { whole }, self.root, self.resolved.get_names()).is_none() {
+        if may_have_long_number(whole) && skip(&mut { whole }, self.raw_root, self.raw_resolved.get_names()).is_none() {
             return Err("it is not valid Avro: a number has more than 64 bits".to_owned());
         }
         let is_debezium = self.hints.is_flattened || self.purpose.is_some_and(|it| it.envelope != Envelope::None);
@@ -254,16 +271,8 @@ fn skip(datum: &mut &[u8], schema: &Schema, names: &NamesRef) -> Option<()> {
         Schema::Boolean => 1,
         Schema::Float => 4,
         Schema::Double => 8,
-        Schema::Fixed(fixed)
-        | Schema::Duration(fixed)
-        | Schema::Uuid(UuidSchema::Fixed(fixed))
-        | Schema::Decimal(DecimalSchema { inner: InnerDecimalSchema::Fixed(fixed), .. }) => fixed.size,
-        Schema::Bytes | Schema::String | Schema::Uuid(_) | Schema::Decimal(_) => take_long(datum)? as usize,
-        Schema::BigDecimal => {
-            let size = take_long(datum)? as usize;
-            let mut units_and_scale = datum.split_off(..size)?;
-            return [Schema::Bytes, Schema::Long].iter().try_for_each(|part| skip(&mut units_and_scale, part, names));
-        }
+        Schema::Fixed(fixed) | Schema::Duration(fixed) => fixed.size,
+        Schema::Bytes | Schema::String => take_long(datum)? as usize,
         Schema::Ref { name } => return skip(datum, names.get(name)?, names),
         Schema::Union(union) => {
             let branch = union.variants().get(take_long(datum)? as usize)?;
@@ -296,10 +305,20 @@ fn take_long(datum: &mut &[u8]) -> Option<i64> {
     u64::try_from(bits).ok().map(|bits| (bits >> 1) as i64 ^ -((bits & 1) as i64))
 }
 
-fn is_exact(value: &Avro) -> bool {
-    matches!(value, Avro::Decimal(_) | Avro::BigDecimal(_) | Avro::TimeMillis(_) | Avro::TimeMicros(_))
-        || matches!(value, Avro::TimestampMillis(_) | Avro::TimestampMicros(_) | Avro::TimestampNanos(_))
-        || matches!(value, Avro::LocalTimestampMillis(_) | Avro::LocalTimestampMicros(_) | Avro::LocalTimestampNanos(_))
+/// The text of Avro's `big-decimal`, whose bytes have the units and then the scale.
+fn big_decimal_text(mut bytes: &[u8]) -> Option<String> {
+    let size = usize::try_from(take_long(&mut bytes)?).ok()?;
+    let (units, scale) = (bytes.split_off(..size)?, take_long(&mut bytes)?);
+    // The library prints a zero without its places, and a small number with an exponent that may be too large.
+    let plain = decimal_text(units, scale).ok().filter(|_| scale >= 0);
+    let scientific = || format!("{}e{}", BigInt::from_signed_bytes_be(units), -i128::from(scale)).parse::<BigDecimal>();
+    plain.or_else(|| Some(scientific().ok()?.to_string()))
+}
+
+fn is_exact(schema: &Schema) -> bool {
+    matches!(schema, Schema::Decimal(_) | Schema::BigDecimal | Schema::TimeMillis | Schema::TimeMicros)
+        || matches!(schema, Schema::TimestampMillis | Schema::TimestampMicros | Schema::TimestampNanos)
+        || matches!(schema, Schema::LocalTimestampMillis | Schema::LocalTimestampMicros | Schema::LocalTimestampNanos)
 }
 
 struct Writer<'a> {
@@ -321,7 +340,7 @@ impl<'a> Writer<'a> {
         if self.out.len() > ALLOCATION_BYTES_MAX {
             return Err(format!("it takes over {} MiB as JSON", ALLOCATION_BYTES_MAX >> 20));
         }
-        if is_exact(&value) {
+        if is_exact(schema) {
             self.last_exact = Some(self.out.len());
         }
         match (value, schema) {
@@ -347,8 +366,21 @@ impl<'a> Writer<'a> {
                 }
                 self.out.push(b']');
             }
-            (Avro::Decimal(units), Schema::Decimal(decimal)) => {
-                let units = Vec::try_from(units).map_err(|error| error.to_string())?;
+            (Avro::Bytes(bytes) | Avro::Fixed(_, bytes), Schema::Uuid(_)) => {
+                Uuid::from_slice(&bytes).map_err(|_| "a UUID does not have 16 bytes")?;
+                write_value(&Value::Bytes(bytes), Type::Uuid, &mut self.out);
+            }
+            // However a UUID is spelled, it is one row's key. Any other column gets the text as it is, and judges it.
+            (Avro::String(text), Schema::Uuid(_))
+                if (text.len() != 36 || text.bytes().any(|byte| byte.is_ascii_uppercase()))
+                    && let Some(id) = Uuid::try_parse(&text).ok().filter(|_| self.is_in_key()) =>
+            {
+                write_value(&Value::Bytes(id.as_bytes().to_vec()), Type::Uuid, &mut self.out);
+            }
+            (Avro::Bytes(units) | Avro::Fixed(_, units), Schema::Decimal(decimal)) => {
+                if units.is_empty() {
+                    return Err("a decimal has no bytes".to_owned());
+                }
                 self.out.extend(decimal_text(&units, decimal.scale.try_into().unwrap_or(i64::MAX))?.bytes());
             }
             (Avro::Date(days), _) if self.is_debezium => {
@@ -368,11 +400,8 @@ impl<'a> Writer<'a> {
                 let zone = if matches!(schema, Schema::TimestampNanos) && !self.is_debezium { "Z" } else { "" };
                 write!(self.out, ".{:09}{zone}\"", nanos.rem_euclid(SECOND)).expect("a vector can grow");
             }
-            // The library prints a zero without its places, and a small number with an exponent that may be too large.
-            (Avro::BigDecimal(number), _) => {
-                let (units, scale) = number.as_bigint_and_exponent();
-                let plain = decimal_text(&units.to_signed_bytes_be(), scale).ok().filter(|_| scale >= 0);
-                self.out.extend(plain.unwrap_or_else(|| number.to_string()).bytes());
+            (Avro::Bytes(bytes), Schema::BigDecimal) => {
+                self.out.extend(big_decimal_text(&bytes).ok_or("a decimal is not valid")?.bytes());
             }
             (value, _) => {
                 let (value, ty) = scalar(value)?;
@@ -381,6 +410,16 @@ impl<'a> Writer<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the value may be for a column of the table's key, or for a part of one.
+    fn is_in_key(&self) -> bool {
+        self.purpose.is_some_and(|Use { table, envelope, is_key }| {
+            let field = self.path.get(usize::from(envelope == Envelope::Debezium));
+            let names = FieldNames::of_key(table);
+            let column = field.and_then(|field| names.columns([*field]).ok()?[0]);
+            is_key || column.is_some_and(|column| table.key.iter().flatten().any(|key| *key == column))
+        })
     }
 
     /// A value that can't be written, such as a date that is out of range, matters only if a column reads it.
@@ -438,7 +477,6 @@ fn scalar(value: Avro) -> Result<(Value, Type), String> {
         Avro::Double(value) => (Value::Float(value.to_bits()), Type::Float8),
         Avro::Bytes(bytes) | Avro::Fixed(_, bytes) => (Value::Bytes(bytes), Type::Bytea),
         Avro::String(text) | Avro::Enum(_, text) => (Value::Text(text), Type::Text),
-        Avro::Uuid(id) => (Value::Bytes(id.as_bytes().to_vec()), Type::Uuid),
         Avro::Date(days) => temporal(days.into(), Type::Date)?,
         Avro::TimeMillis(millis) => temporal(i64::from(millis) * 1000, Type::Time)?,
         Avro::TimeMicros(micros) => temporal(micros, Type::Time)?,
@@ -492,6 +530,39 @@ mod tests {
     fn avro_zero_loses_its_places() {
         let read = |units: u8| avro_to_json(r#"{"type": "bytes", "logicalType": "big-decimal"}"#, &[6, 2, units, 4]);
         assert_eq!([0, 0xff].map(|units| read(units).unwrap()), [&b"0.00"[..], b"-0.01"]);
+    }
+
+    #[test]
+    fn debezium_prefix_with_hyphen_refuses_events() {
+        let schema = r#"{"type": "error", "name": "9-lives", "namespace": "shop-prod.1", "fields": [
+            {"name": "a b", "type": {"type": "enum", "name": "é-x.E-1", "symbols": ["not set"]}},
+            {"name": "c", "type": "é-x.E-1"}]}"#;
+        assert_eq!(avro_to_json(schema, &[0, 0]).unwrap(), br#"{"a b":"not set","c":"not set"}"#);
+    }
+
+    #[test]
+    fn avro_unread_uuid_refuses_record() {
+        let mut catalog = freshet_plan::Catalog::default();
+        let sql = "CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT)";
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
+        let purpose = Use { table: catalog.tables.values().next().unwrap(), envelope: Envelope::None, is_key: false };
+        let read = |field: &str, ty: &str, logical: &str, value: &str| {
+            let ty = serde_json::json!({ "type": ty, "logicalType": logical, "precision": 5 });
+            let schema =
+                serde_json::json!({ "type": "record", "name": "R", "fields": [{ "name": field, "type": ty }] });
+            let schema = WriterSchema::parse(&schema.to_string(), &[], usize::MAX).unwrap().unwrap();
+            let datum = [&[2 * value.len() as u8], value.as_bytes()].concat();
+            let json = Reader::new(&schema, Some(purpose)).unwrap().to_json(&datum).ok()?;
+            Some(serde_json::from_slice::<serde_json::Value>(&json).unwrap()[field].take())
+        };
+        for logical in ["uuid", "decimal", "big-decimal"] {
+            assert_eq!(read("unread", "bytes", logical, ""), Some(serde_json::Value::Null));
+            assert_eq!(read("note", "bytes", logical, ""), None);
+        }
+        let capitals = "550E8400-E29B-41D4-A716-446655440000";
+        assert_eq!(read("unread", "string", "uuid", "").unwrap(), "");
+        assert_eq!(read("note", "string", "uuid", capitals).unwrap(), capitals);
+        assert_eq!(read("id", "string", "uuid", capitals).unwrap(), capitals.to_lowercase());
     }
 
     #[test]

@@ -20,6 +20,7 @@ mod feed;
 mod fields;
 mod included;
 mod keys;
+mod known_protos;
 mod missed;
 pub(crate) mod oauth;
 mod position;

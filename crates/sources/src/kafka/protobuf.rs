@@ -4,7 +4,7 @@
 //! A message is converted to JSON with its fields' own names, and with every value in the form that Freshet reads. A field
 //! that can be absent is left out if it is. Any other has Protobuf's default, such as 0.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_formats::write_value;
 use freshet_plan::{KafkaSource, Protobuf, Type, Value};
@@ -14,6 +14,7 @@ use protox::file::{File, FileResolver, GoogleFileResolver};
 
 use super::avro::{ALLOCATION_BYTES_MAX, SchemaId, TooLarge, Use, WriterSchema, list_of, temporal, unframe};
 use super::debezium::check_exact;
+use super::known_protos;
 
 /// The schema that a table has in its own options is kept under this id, which no registry gives out.
 pub(super) const GIVEN: SchemaId = SchemaId { number: 0, is_key: false };
@@ -34,14 +35,17 @@ pub(super) struct Schema {
     message: MessageDescriptor,
     /// Whether it is the table's own. Its records may then still have a frame, or else none.
     is_given: bool,
+    /// The [paths](MessageDescriptor::path) of the messages that its text declares. The type of a `map<..>`'s entries is none.
+    declared: BTreeSet<Vec<i32>>,
 }
 
-/// The texts of `.proto` files, by their paths. Google's well-known types need none.
+/// The texts of `.proto` files, by their paths. Google's and Confluent's well-known types need none.
 struct Files(BTreeMap<String, String>);
 
 impl FileResolver for Files {
     fn open_file(&self, name: &str) -> Result<File, protox::Error> {
-        let Some(text) = self.0.get(name) else { return GoogleFileResolver::new().open_file(name) };
+        let known = known_protos::text(name);
+        let Some(text) = self.0.get(name).or(known.as_ref()) else { return GoogleFileResolver::new().open_file(name) };
         let file = File::from_source(name, text)?;
         let mut level = Vec::from_iter(&file.file_descriptor_proto().message_type);
         for _ in 0..DEPTH_MAX {
@@ -70,9 +74,23 @@ pub(super) fn parse(
         compiler.open_file(ROOT).map_err(|why| why.to_string())?;
         let first = compiler.descriptor_pool().get_file_by_name(ROOT).and_then(|file| file.messages().next());
         let message = first.ok_or("it defines no message")?;
-        Ok(WriterSchema::of_protobuf(Schema { message, is_given: false }, heap_bytes))
+        let declared = declared_messages(&File::from_source(ROOT, text).map_err(|why| why.to_string())?);
+        Ok(WriterSchema::of_protobuf(Schema { message, is_given: false, declared }, heap_bytes))
     };
     Ok(stacker::grow(stack_bytes, compile))
+}
+
+/// The paths of the messages that have a place in the file's text.
+fn declared_messages(file: &File) -> BTreeSet<Vec<i32>> {
+    // The numbers of the fields of descriptors that list a file's messages, and a message's nested ones.
+    const TOP: i32 = 4;
+    const NESTED: i32 = 3;
+    let is_of_message = |path: &&Vec<i32>| match &path[..] {
+        [TOP, _, rest @ ..] => rest.chunks(2).all(|step| matches!(step, [NESTED, _])),
+        _ => false,
+    };
+    let places = file.file_descriptor_proto().source_code_info.iter().flat_map(|info| &info.location);
+    places.map(|place| &place.path).filter(is_of_message).cloned().collect()
 }
 
 /// The schema that the table has in its options, if it has one.
@@ -139,12 +157,28 @@ impl Schema {
     }
 
     /// Takes the path to a message of the schema.
+    ///
+    /// Confluent's library for Java counts only the messages that the text declares. That for Python also counts the type of
+    /// each map's entries. A record does not say which wrote it, so it must not be a message by both counts, unless the same.
     fn take_message(&self, bytes: &mut &[u8]) -> Result<MessageDescriptor, String> {
         let path = take_path(bytes).ok_or("it does not name a message after its schema's id")?;
         let top = self.message.parent_pool().get_file_by_name(ROOT);
         let top = top.and_then(|file| file.messages().nth(path.first().copied().unwrap_or_default()));
-        let named = top.and_then(|top| path.iter().skip(1).try_fold(top, |it, index| it.child_messages().nth(*index)));
-        named.ok_or_else(|| "its schema does not have the message that it names".to_owned())
+        let walk = |counts: &dyn Fn(&MessageDescriptor) -> bool| {
+            let child = |parent: MessageDescriptor, index: &usize| parent.child_messages().filter(counts).nth(*index);
+            path.iter().skip(1).try_fold(top.clone()?, child).filter(|message| !message.is_map_entry())
+        };
+        match (walk(&|message| self.declared.contains(message.path())), walk(&|_| true)) {
+            (Some(one), Some(other)) if one != other => Err(format!(
+                "it may be a message {} or {}, since serializers count the messages after a map field differently; declare \
+                 the nested messages before that field",
+                one.full_name(),
+                other.full_name()
+            )),
+            (one, other) => {
+                one.or(other).ok_or_else(|| "its schema does not have the message that it names".to_owned())
+            }
+        }
     }
 }
 
@@ -337,6 +371,25 @@ mod tests {
         assert!(protobuf_to_json(TREE, &unknown_groups).is_err());
         for depth in [40, 7000, 100_000] {
             assert!(protobuf_to_json(&("message M {".repeat(depth) + &"}".repeat(depth)), b"").is_err());
+        }
+    }
+
+    #[test]
+    fn protobuf_map_shifts_nested_message() {
+        let named = |body: &str, index: u8| {
+            let text = format!(r#"syntax = "proto3"; message E {{ {body} }}"#);
+            let schema = parse(&text, BTreeMap::new(), usize::MAX).unwrap().unwrap().protobuf.unwrap();
+            schema.take_message(&mut &[4, 0, 2 * index][..]).ok().map(|message| message.name().to_owned())
+        };
+        let (map, nested) = ("map<string, string> tags = 1;", "message A {} message B {}");
+        let entry = "repeated TagsEntry tags = 1;
+            message TagsEntry { option map_entry = true; string key = 1; string value = 2; }";
+        for (body, expected) in [
+            (format!("{map} {nested}"), [Some("A"), None, Some("B")]),
+            (format!("{nested} {map}"), [Some("A"), Some("B"), None]),
+            (format!("{entry} {nested}"), [None, Some("A"), Some("B")]),
+        ] {
+            assert_eq!([0, 1, 2].map(|index| named(&body, index)), expected.map(|it| it.map(str::to_owned)), "{body}");
         }
     }
 }

@@ -10,6 +10,7 @@ use freshet_kafka::Record;
 use freshet_plan::{KafkaSource, KeyFormat, SchemaRegistry};
 use reqwest::StatusCode;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use tokio::sync::RwLock;
 
@@ -44,6 +45,8 @@ pub(super) struct Registry {
 #[serde(default, rename_all = "camelCase")]
 struct Answer {
     schema: String,
+    /// With its context, unless that is the default one. Older registries leave it out when asked for an id.
+    subject: Option<String>,
     /// Absent for Avro.
     schema_type: Option<String>,
     references: Option<Vec<Reference>>,
@@ -58,6 +61,17 @@ struct Reference {
     name: String,
     subject: String,
     version: i64,
+}
+
+impl Reference {
+    /// Its subject, which is in the context of the one that refers to it unless it names another. A context is written as
+    /// in `:.eu:price`, and the default one's name is only the dot.
+    fn subject_beside(&self, parent: &str) -> String {
+        let split = |subject: &'_ str| subject.strip_prefix(":.")?.find(':').map(|end| end + ":.:".len());
+        let own = self.subject.strip_prefix(":.:").unwrap_or(&self.subject);
+        let context = split(parent).filter(|_| split(own).is_none()).map_or("", |end| &parent[..end]);
+        format!("{context}{own}")
+    }
 }
 
 impl Registry {
@@ -113,8 +127,8 @@ impl Registry {
         if ids.len() > known { self.load(ids).await } else { Ok(()) }
     }
 
-    /// Makes sure that `schemas` has an entry for each of these ids. It fails if the registry does not answer, so that
-    /// the records are retried and not treated as bad.
+    /// Makes sure that `schemas` has an entry for each of these ids. It fails if the registry does not answer, or has
+    /// a schema that we can't use, so that the records are retried and not treated as bad.
     async fn load(&self, ids: BTreeSet<SchemaId>) -> Result<(), String> {
         let mut schemas = self.schemas.write().await;
         // Bad records may have any number of different ids, so failed lookups are not cached.
@@ -144,8 +158,8 @@ impl Registry {
         self.schema(id).await.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))
     }
 
-    /// Fetches one schema. The outer error means that the registry failed, and the inner one that the id has no usable
-    /// schema.
+    /// Fetches one schema. The inner error means that the id names no schema of the table's format, so that its
+    /// records are bad. With the outer one they may be sound.
     ///
     /// A wrong URL gives a 404 too, and so may a proxy while the registry is away. So a 404 means an unknown id only with
     /// the registry's own error code.
@@ -153,20 +167,29 @@ impl Registry {
         let mut room = SCHEMA_BYTES_MAX;
         // The registry finds the id's context by the subject, and falls back to its default context.
         let subject = format!("{}-{}", self.topic, if is_key { "key" } else { "value" });
-        let answer = match self.get(&["schemas", "ids", &id.to_string()], ("subject", &subject), &mut room).await? {
+        let (number, by_subject) = (id.to_string(), ("subject", &*subject));
+        let mut answer = match self.get::<Answer>(&["schemas", "ids", &number], &[by_subject], &mut room).await? {
             (StatusCode::OK, answer) if !answer.schema.is_empty() => answer,
             (StatusCode::NOT_FOUND, answer) if answer.error_code == SCHEMA_NOT_FOUND => {
                 return Ok(Err(format!("the registry has no schema {id}")));
             }
             (status, _) => return Err(format!("it answers {status}, without schema {id}")),
         };
+        if answer.subject.is_none() && answer.references.as_ref().is_some_and(|references| !references.is_empty()) {
+            let path = ["schemas", "ids", &number, "subjects"];
+            answer.subject = match self.get::<Vec<String>>(&path, &[by_subject, ("deleted", "true")], &mut room).await?
+            {
+                (StatusCode::OK | StatusCode::NOT_FOUND, subjects) => subjects.into_iter().next(),
+                (status, _) => return Err(format!("it answers {status} for the subjects of schema {id}")),
+            };
+        }
         self.parse(answer, &format!("schema {id}"), room).await
     }
 
     /// The newest schema of the topic's values. The errors are as for [`Registry::schema`].
     pub async fn newest(&self) -> Result<Result<WriterSchema, String>, String> {
         let (subject, mut room) = (format!("{}-value", self.topic), SCHEMA_BYTES_MAX);
-        match self.get(&["subjects", &subject, "versions", "latest"], ("deleted", "false"), &mut room).await? {
+        match self.get(&["subjects", &subject, "versions", "latest"], &[("deleted", "false")], &mut room).await? {
             (StatusCode::OK, answer) => self.parse(answer, &format!("the schema of {subject}"), room).await,
             (StatusCode::NOT_FOUND, _) => Ok(Err(format!("the registry has no subject {subject}"))),
             (status, _) => Err(format!("it answers {status}")),
@@ -186,52 +209,62 @@ impl Registry {
             }
         };
         let mut referenced = Default::default();
-        self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut referenced, &mut room).await?;
+        self.gather(
+            &answer,
+            answer.subject.as_deref().unwrap_or_default(),
+            &mut BTreeSet::new(),
+            &mut referenced,
+            &mut room,
+        )
+        .await?;
         let (names, texts) = referenced;
         let schema = match is_protobuf {
             true => protobuf::parse(&answer.schema, names.into_iter().zip(texts.clone()).collect(), self.room_bytes),
             false => WriterSchema::parse(&answer.schema, &texts, self.room_bytes),
         };
         let schema = schema.map_err(|TooLarge| format!("{what} is so large that this gateway needs more --memory"))?;
-        let schema = schema.map(|schema| schema.with_digest(digest(texts.iter().chain([&answer.schema]))));
-        Ok(schema.map_err(|why| format!("{what} is not valid: {why}")))
+        let schema = schema.map_err(|why| shortened(&format!("Freshet can't parse {what}: {why}")))?;
+        Ok(Ok(schema.with_digest(digest(texts.iter().chain([&answer.schema])))))
     }
 
-    /// Appends the names and the texts of the referenced schemas, in dependency order.
+    /// Appends the names and the texts of the schemas that one of this subject refers to, in dependency order.
     async fn gather(
         &self,
-        references: Vec<Reference>,
-        seen: &mut BTreeSet<(String, i64)>,
+        parent: &Answer,
+        parent_subject: &str,
+        seen: &mut BTreeSet<(String, i64, Option<String>)>,
         texts: &mut (Vec<String>, Vec<String>),
         room: &mut usize,
     ) -> Result<(), String> {
-        for reference in references {
-            if seen.len() >= REFERENCES_MAX || !seen.insert((reference.subject.clone(), reference.version)) {
+        for reference @ Reference { name, version, .. } in parent.references.iter().flatten() {
+            // Protobuf may import one schema by several paths.
+            let (subject, import) =
+                (reference.subject_beside(parent_subject), self.is_of_protobuf.then(|| name.clone()));
+            if seen.len() >= REFERENCES_MAX || !seen.insert((subject.clone(), *version, import)) {
                 continue;
             }
-            let Reference { name, subject, version } = reference;
             // A subject that is deleted softly still serves the schemas that refer to it.
             let path = ["subjects", &subject, "versions", &version.to_string()];
-            let (status, answer) = self.get(&path, ("deleted", "true"), room).await?;
+            let (status, answer) = self.get::<Answer>(&path, &[("deleted", "true")], room).await?;
             if status != StatusCode::OK {
                 return Err(format!("it answers {status} for version {version} of {subject}"));
             }
-            Box::pin(self.gather(answer.references.unwrap_or_default(), seen, texts, room)).await?;
-            texts.extend([(name, answer.schema)]);
+            Box::pin(self.gather(&answer, &subject, seen, texts, room)).await?;
+            texts.extend([(name.clone(), answer.schema)]);
         }
         Ok(())
     }
 
     /// Takes the bytes of the answer from `room`.
-    async fn get(
+    async fn get<T: Default + DeserializeOwned>(
         &self,
         path: &[&str],
-        (name, value): (&str, &str),
+        query: &[(&str, &str)],
         room: &mut usize,
-    ) -> Result<(StatusCode, Answer), String> {
+    ) -> Result<(StatusCode, T), String> {
         let mut url = reqwest::Url::parse(&self.url).map_err(|error| error.to_string())?;
         url.path_segments_mut().map_err(|()| "its URL has no path")?.pop_if_empty().extend(path);
-        url.query_pairs_mut().append_pair(name, value);
+        url.query_pairs_mut().extend_pairs(query);
         let mut request = self.client.get(url);
         if let Some((user, password)) = &self.login {
             request = request.basic_auth(user, Some(password));
@@ -276,14 +309,24 @@ mod tests {
     }
 
     async fn answering(answers: Vec<(u16, &'static str)>) -> Registry {
+        let mut answers = answers.into_iter();
+        serving(move |target| {
+            let query = if target.starts_with("/subjects/") { "?deleted=true" } else { "?subject=t-value" };
+            assert!(target.ends_with(query), "{target}");
+            answers.next().unwrap()
+        })
+        .await
+    }
+
+    /// `answer` is given each request's path and query.
+    async fn serving(mut answer: impl FnMut(&str) -> (u16, &'static str) + Send + 'static) -> Registry {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(async move {
-            for (status, body) in answers {
+            loop {
                 let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
                 let first = request.next_line().await.unwrap().unwrap();
-                let query = if first.starts_with("GET /subjects/") { "?deleted=true " } else { "?subject=t-value " };
-                assert!(first.contains(query), "{first}");
+                let (status, body) = answer(first.split(' ').nth(1).unwrap());
                 while !request.next_line().await.unwrap().unwrap().is_empty() {}
                 let answer = format!("HTTP/1.1 {status} X\r\nConnection: close\r\n\r\n{body}");
                 request.into_inner().write_all(answer.as_bytes()).await.ok();
@@ -310,7 +353,7 @@ mod tests {
     }
 
     fn answer(schema: Json, references: Json) -> (u16, &'static str) {
-        (200, json!({ "schema": schema.to_string(), "references": references }).to_string().leak())
+        (200, json!({ "subject": "s", "schema": schema.to_string(), "references": references }).to_string().leak())
     }
 
     fn record(name: impl ToString, types: impl IntoIterator<Item = Json>) -> Json {
@@ -327,7 +370,7 @@ mod tests {
             answer(record(format!("R{n}"), [deep]), json!([{ "subject": "s", "version": n % 10 + 1 }]))
         };
         let registry = answering((0..=10).map(link).collect()).await;
-        registry.load(ids([1])).await.unwrap();
+        assert!(registry.load(ids([1])).await.unwrap_err().contains("can't parse"));
 
         let chain = (1..3000).map(|n| record(format!("R{n}"), [json!(format!("R{}", n - 1))]));
         let mut schema = record("E", [record("R0", [])].into_iter().chain(chain).chain([json!("R2999")]));
@@ -355,8 +398,41 @@ mod tests {
         assert!(registry.load(ids(10..20)).await.unwrap_err().contains("--memory"));
 
         let registry = answering(vec![answer(json!("x".repeat(100_000)), json!([]))]).await;
-        registry.load(ids([1])).await.unwrap();
-        assert!(registry.schemas.read().await.values().next().unwrap().as_ref().is_err_and(|why| why.len() < 10_000));
+        assert!(registry.load(ids([1])).await.is_err_and(|why| why.len() < 10_000));
+    }
+
+    #[tokio::test]
+    async fn a_schema_that_is_not_understood_holds_its_table() {
+        let protobuf = json!({ "schemaType": "PROTOBUF", "schema": r#"import "unknown.proto"; message M {}"# });
+        for answer in [answer(record("E", [json!("Unknown")]), json!([])), (200, protobuf.to_string().leak())] {
+            let registry = Registry { is_of_protobuf: true, ..answering(vec![answer]).await };
+            assert!(registry.load(ids([1])).await.unwrap_err().contains("can't parse schema 1"));
+        }
+    }
+
+    /// Only older registries leave the subject out of their answer.
+    #[tokio::test]
+    async fn reference_comes_from_another_context() {
+        for own in [json!(":.eu:t-value"), Json::Null] {
+            let refers = |name: &str, to: &str, subject: &str| {
+                let schema = record(name, [json!(to)]).to_string();
+                json!({ "schema": schema, "references": [{ "subject": subject, "version": 1 }] })
+            };
+            let mut order = refers("Order", "Price", "price");
+            order["subject"] = own;
+            let registry = serving(move |target| {
+                let answer = match target.split('?').next().unwrap() {
+                    "/schemas/ids/1" => order.clone(),
+                    "/schemas/ids/1/subjects" => json!([":.eu:t-value"]),
+                    "/subjects/:.eu:price/versions/1" => refers("Price", "Tax", ":.law:tax"),
+                    "/subjects/:.law:tax/versions/1" => refers("Tax", "Rate", "rate"),
+                    "/subjects/:.law:rate/versions/1" => json!({ "schema": record("Rate", []).to_string() }),
+                    _ => return (404, ""),
+                };
+                (200, answer.to_string().leak())
+            });
+            registry.await.load(ids([1])).await.unwrap();
+        }
     }
 
     #[tokio::test]
