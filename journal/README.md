@@ -1086,3 +1086,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4603](4603-an-aborted-worker-died-before-it-started-afresh.md) An aborted worker died before it started afresh
 - [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions
 - [5020](5020-five-ways-to-misread-a-kafka-record.md) Five ways to misread a Kafka record
+- [5040](5040-an-insert-of-an-existing-key-fails.md) An `INSERT` of an existing key fails

@@ -71,7 +71,7 @@ def tombstone_after_restart_deletes_another_row():
 def error_drops_other_keys_alerts():
     """F1. While one bad row has a view in error, the other rows that come and go are never sent, and the sink ends up looking sound."""
     with Cluster(workers=1) as cluster, Http() as hook:
-        cluster.run("CREATE TABLE trucks (id INT PRIMARY KEY, km INT, hours INT);"
+        cluster.run("CREATE TABLE trucks (id INT PRIMARY KEY, km INT, hours INT) WITH (on_conflict = 'replace');"
                     "CREATE MATERIALIZED VIEW speeding AS SELECT id FROM trucks WHERE km / hours > 100;"
                     f"CREATE SINK s FROM speeding WITH (webhook_url = '{hook.url}', emit = 'inserts')")
         assert have_sent(cluster)
@@ -124,7 +124,7 @@ def replacing_spinner_drops_shown_alerts():
     """A view that spins is replaced. Its sink is silent until max_lag, and never sends rows that queries had shown before."""
     with Cluster(workers=1) as cluster, Http() as hook:
         slow = "length(translate(repeat('a', n), repeat('b', n), '')) = n"
-        cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE {slow};"
+        cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE {slow};"
                     f"CREATE SINK s FROM v WITH (webhook_url = '{hook.url}'); INSERT INTO t VALUES (0, 1)")
         assert until(lambda: inserted(hook), 30)  # So a checkpoint has just been made.
         for id in (1, 2, 3):
@@ -281,7 +281,7 @@ def resume_on_new_cluster_keeps_old_rows():
             for live in freshet.Client([f"{cluster.host}:{cluster.ports['g1']}"]).live(["v"]):
                 held[:] = [sorted(row["id"] for row in live.rows("v")), live.connected]
 
-        held, create = [[], False], "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT id FROM t;"
+        held, create = [[], False], "CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT id FROM t;"
         cluster.run(create)
         for _ in range(10):
             cluster.run("INSERT INTO t VALUES (1000)")

@@ -32,7 +32,7 @@ def token(cluster, name, **rights):
 def added_key_erases_as_of_matches():
     """ADD PRIMARY KEY rebuilds a view over FOR SYSTEM_TIME AS OF without a word, and the matches older than the history are lost."""
     with Cluster(workers=1) as cluster, connect(cluster) as link:
-        link.execute("""CREATE TABLE rates (lane INT PRIMARY KEY, price INT) WITH (history = '1 second');
+        link.execute("""CREATE TABLE rates (lane INT PRIMARY KEY, price INT) WITH (on_conflict = 'replace', history = '1 second');
             CREATE TABLE loads (id INT, lane INT, at TIMESTAMPTZ)""")
         query = "SELECT id, price FROM loads JOIN rates FOR SYSTEM_TIME AS OF loads.at ON rates.lane = loads.lane"
         link.execute(f"CREATE MATERIALIZED VIEW invoices AS {query}")
@@ -58,7 +58,7 @@ def added_key_erases_as_of_matches():
 def repeatable_read_loses_update_through_view():
     """Under REPEATABLE READ, a token that reads a view and writes its table is never checked for conflicts, so increments are lost."""
     with Cluster(workers=1, token="secret") as cluster, connect(cluster) as admin:
-        admin.execute("""CREATE TABLE accounts (id INT PRIMARY KEY, balance INT); INSERT INTO accounts VALUES (1, 100);
+        admin.execute("""CREATE TABLE accounts (id INT PRIMARY KEY, balance INT) WITH (on_conflict = 'replace'); INSERT INTO accounts VALUES (1, 100);
             CREATE MATERIALIZED VIEW balances AS SELECT * FROM accounts""")
         secret = token(cluster, "app", subscribe=["balances"] + ["accounts"] * CONTROL, ingest=["accounts"])
         with connect(cluster, secret) as one, connect(cluster, secret) as other:
@@ -92,7 +92,7 @@ def two_updates_of_one_row_both_commit():
 def repeatable_read_overwrites_update():
     """A REPEATABLE READ transaction that inserts a whole row before its first query commits over a later, acknowledged update."""
     with Cluster(workers=1) as cluster, connect(cluster) as one, connect(cluster) as other:
-        one.execute("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT); INSERT INTO accounts VALUES (1, 100)")
+        one.execute("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT) WITH (on_conflict = 'replace'); INSERT INTO accounts VALUES (1, 100)")
         one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         statements = ["INSERT INTO accounts VALUES (1, 50)", "SELECT * FROM accounts"]
         for sql in reversed(statements) if CONTROL else statements:

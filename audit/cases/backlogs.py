@@ -158,8 +158,8 @@ def sink_goes_on_in_recreated_table():
 def other_views_stop_loses_inserts():
     """A sink of two views with emit = 'inserts' never sends the rows that passed through one while the other was stopped."""
     with Cluster(workers=1) as cluster, Postgres() as postgres:
-        cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW alerts AS SELECT id FROM t;"
-                    f"CREATE TABLE u (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW costly AS SELECT id FROM u WHERE {SLOW}")
+        cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW alerts AS SELECT id FROM t;"
+                    f"CREATE TABLE u (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW costly AS SELECT id FROM u WHERE {SLOW}")
         status, reply = cluster.sql(f"CREATE SINK s FROM alerts, costly WITH ({postgres.options}, emit = 'inserts')")
         if status != 200:
             assert 400 <= status < 500, reply
@@ -201,7 +201,7 @@ def long_key_overwrites_another_row():
 def repeatable_read_overwrites_update_after_copy():
     """A REPEATABLE READ transaction that begins with COPY undoes another session's later update of a copied row."""
     with Cluster(workers=1) as cluster, connect(cluster) as link:
-        link.execute("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT); INSERT INTO accounts VALUES (1, 100)")
+        link.execute("CREATE TABLE accounts (id INT PRIMARY KEY, balance INT) WITH (on_conflict = 'replace'); INSERT INTO accounts VALUES (1, 100)")
         link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         if CONTROL:
             link.execute("TABLE accounts")

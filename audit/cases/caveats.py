@@ -66,7 +66,7 @@ def long_outage_overtakes_restored_cluster():
 def crash_cuts_large_snapshot(crashes=True):  # Control: False.
     """P17. A snapshot that is larger than its gateway is passed on from the workers, and the gateway hangs up if one of them dies meanwhile."""
     with Cluster(workers=2, flags=SMALL_GATEWAY) as cluster:
-        cluster.run("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 40000)")
+        cluster.run("CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace'); INSERT INTO t SELECT generate_series(1, 40000)")
         cluster.run("CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', 4000) FROM t", timeout=60)
         reply, rest = cluster.open("GET", "/v1/subscribe?views=v"), b""
         assert reply.read(1000).startswith(b'{"type":"snapshot"')

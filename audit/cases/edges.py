@@ -127,7 +127,7 @@ process.exit(0);
 def hook_calls_old_rows_connected():
     """If a hook's query changes and changes back while the gateway is silent, it shows the old rows as connected for the whole outage."""
     with Cluster(workers=1) as cluster:
-        cluster.run("CREATE TABLE t (id INT PRIMARY KEY, desk INT); CREATE MATERIALIZED VIEW open AS TABLE t; INSERT INTO t VALUES (7, 1)")
+        cluster.run("CREATE TABLE t (id INT PRIMARY KEY, desk INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW open AS TABLE t; INSERT INTO t VALUES (7, 1)")
         given = json.dumps([address(cluster), cluster.nodes["g1"].pid, [] if CONTROL else [2, 1]])
         shown = json.loads(node(cluster, HOOKS, given))
         return shown["connected"] or not shown["loading"], f"after 15 s or more without a message, the hook gives {shown}"

@@ -22,7 +22,7 @@ def poison(c):
 
 
 def make_spinner(c):
-    c.run(f"CREATE TABLE t (id int PRIMARY KEY, n int); CREATE MATERIALIZED VIEW costly AS SELECT id, max({SPIN}) AS x FROM t GROUP BY id")
+    c.run(f"CREATE TABLE t (id int PRIMARY KEY, n int) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW costly AS SELECT id, max({SPIN}) AS x FROM t GROUP BY id")
     poison(c)
 
 
@@ -30,7 +30,7 @@ def make_spinner(c):
 def replacement_under_spinner_gets_no_answer():
     """CREATE OR REPLACE of a view that a spinner reads does not get its error once the fork is a minute behind."""
     with Cluster(workers=1, flags=FLAGS) as c:
-        c.run("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE MATERIALIZED VIEW cheap AS SELECT * FROM t;"
+        c.run("CREATE TABLE t (id int PRIMARY KEY, n int) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW cheap AS SELECT * FROM t;"
               f"CREATE MATERIALIZED VIEW costly AS SELECT id, max({SPIN}) AS x FROM cheap GROUP BY id")
         poison(c)
         status, reply = c.sql("CREATE OR REPLACE MATERIALIZED VIEW cheap AS SELECT * FROM t WHERE id > 0", timeout=95)
@@ -85,7 +85,7 @@ def new_reader_of_forked_view_waits_and_fails():
 def repeated_create_of_forked_view_fails():
     """CREATE MATERIALIZED VIEW IF NOT EXISTS returns at once when its backfill is forked off, but a repeat waits for a minute and fails."""
     with Cluster(workers=1, flags=FLAGS) as c:
-        c.run("CREATE TABLE t (id int PRIMARY KEY, n int)")
+        c.run("CREATE TABLE t (id int PRIMARY KEY, n int) WITH (on_conflict = 'replace')")
         c.run(f"INSERT INTO t VALUES (1, {N})")
         c.run(text := f"CREATE MATERIALIZED VIEW IF NOT EXISTS costly AS SELECT id, max({SPIN}) AS x FROM t GROUP BY id")
         assert CONTROL or until(lambda: "costly" in c.forked(), 30), "the view was not forked off"
@@ -100,7 +100,7 @@ def repeated_create_of_forked_view_fails():
 def spinner_stays_in_costly_views_fork():
     """Just after DDL, a view that spins stays in the fork of the costly view that it reads, so its cheap replacement waits."""
     with Cluster(workers=2) as c:
-        c.run("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1);"
+        c.run("CREATE TABLE t (id int PRIMARY KEY, n int) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (1, 1);"
               f"CREATE MATERIALIZED VIEW costly AS SELECT max(size) AS n, max({SPIN}) FROM (SELECT n AS size, least(n, 50000) AS n FROM t) t;"
               f"CREATE MATERIALIZED VIEW spinner AS SELECT max({SPIN}) FROM costly")
         created = c.status()["sealed_epoch"]
@@ -160,7 +160,7 @@ def twentieth_worker_moves_more_than_its_share():
 def cut_off_resume_stops_running_view():
     """A view that is behind in its fork stays stopped for good if the gateway of its RESUME is restarted."""
     with Cluster(workers=1, gateways=2) as cluster:
-        cluster.run(f"CREATE TABLE t (id int PRIMARY KEY, n int); CREATE MATERIALIZED VIEW v AS SELECT max({SPIN}) FROM t")
+        cluster.run(f"CREATE TABLE t (id int PRIMARY KEY, n int) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT max({SPIN}) FROM t")
         for attempt in range(1, 4):
             cluster.run("INSERT INTO t VALUES (1, 900000)")
             assert until(lambda: any(fork["lag_ms"] > 3000 for fork in cluster.status().get("forks", [])), 30)

@@ -33,7 +33,7 @@ def renewed_row_expires_in_stopped_table():
 def history_set_on_stopped_table():
     """A table gets its history while it is stopped. That begins with a row which a held batch had long replaced."""
     with Cluster(workers=1, flags={} if CONTROL else {"worker": cramped()}) as c:
-        c.run(f"CREATE TABLE fees ({WIDE_COLUMNS}); CREATE TABLE trips (id BIGINT, at TIMESTAMPTZ); INSERT INTO fees VALUES (-1, 50, 1, 1), (7, 100, 1, 1)")
+        c.run(f"CREATE TABLE fees ({WIDE_COLUMNS}) WITH (on_conflict = 'replace'); CREATE TABLE trips (id BIGINT, at TIMESTAMPTZ); INSERT INTO fees VALUES (-1, 50, 1, 1), (7, 100, 1, 1)")
         await_checkpoint(c)
         load(c)
         c.run("ALTER TABLE fees SET (history = '1 day')")

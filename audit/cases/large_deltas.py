@@ -10,7 +10,7 @@ from rig import CONTROL, NO_ANSWER, Cluster, bug, main
 def crash_cuts_large_delta():
     """A gateway hangs up in a large delta when one worker dies, although nothing has changed since its epoch."""
     with Cluster(workers=2, flags={"gateway": ["--memory", "256MiB"], "worker": ["--memory", "3GiB"]}) as cluster:
-        cluster.run("CREATE TABLE t (id INT PRIMARY KEY)")
+        cluster.run("CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace')")
         cluster.run(";".join(f"CREATE MATERIALIZED VIEW v{i} AS SELECT id, repeat('x', {4000 + i}) FROM t" for i in range(4)))
         reply, rest = cluster.open("GET", "/v1/subscribe?views=v0,v1,v2,v3", timeout=60), b""
         reply.readline()

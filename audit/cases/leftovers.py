@@ -170,7 +170,7 @@ def stop_drops_events_that_readers_saw():
     """A sink never sends the rows that came and went just before its view met a costly row, although queries showed them."""
     with Cluster(workers=1) as cluster:
         hook = Webhook()
-        cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE {SLOW} = n;"
+        cluster.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE {SLOW} = n;"
                     f"CREATE SINK s FROM v WITH ({hook.option}); INSERT INTO t VALUES (0, 1)")
         assert until(hook.inserted, 30)  # So a checkpoint has just been made.
         for key in range(1, 5):

@@ -56,7 +56,7 @@ def routing_trigger_doubles_updated_rows():
         pg.run("CREATE TABLE v (id INT PRIMARY KEY, n INT); CREATE TABLE part () INHERITS (v)")
         pg.run(function("RETURN new" if CONTROL else "INSERT INTO public.part VALUES (new.*); RETURN NULL"))
         pg.run("CREATE TRIGGER f BEFORE INSERT ON v FOR EACH ROW EXECUTE FUNCTION f()")
-        c.run("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS TABLE t")
+        c.run("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS TABLE t")
         c.run(f"CREATE SINK s FROM v WITH ({pg.options})")
         for n in 1, 2:
             c.run(f"INSERT INTO t VALUES (1, {n})")

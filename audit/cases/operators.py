@@ -89,7 +89,7 @@ def snapshot_disk(cluster):
 def sink_skips_rows_after_disk_goes_back():
     """After a disk's snapshot is put back, a sink trusts a receipt from the lost epochs, and never sends the new epochs of those numbers."""
     with Postgres() as postgres, Cluster(workers=1) as cluster:
-        cluster.run("CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT id FROM t; INSERT INTO t VALUES (1)")
+        cluster.run("CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT id FROM t; INSERT INTO t VALUES (1)")
         cluster.run(f"CREATE SINK s FROM v WITH ({postgres.options})")
         assert have_sent(cluster)
         go_back = snapshot_disk(cluster)

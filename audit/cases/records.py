@@ -13,7 +13,7 @@ import psycopg
 from rig import CONTROL, PATIENCE, Cluster, bug, main, spawn, until
 
 # The view is cheap until the row of `fuse` has a large size.
-COSTLY = """CREATE TABLE t (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT);
+COSTLY = """CREATE TABLE t (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT) WITH (on_conflict = 'replace');
 CREATE MATERIALIZED VIEW plain AS SELECT k, count(*) FROM t GROUP BY k; CREATE MATERIALIZED VIEW total AS SELECT sum(k) FROM t;
 CREATE MATERIALIZED VIEW costly AS SELECT v.* FROM (SELECT k, count(*) FROM t GROUP BY k) v,
   (SELECT max(length(translate(repeat('a', size), repeat('b', size), ''))) AS burnt FROM fuse) f WHERE burnt >= 0;
@@ -211,7 +211,7 @@ def drop_in_fork_freezes_backfill():
     """If a view that spins in a fork is dropped during an unrelated backfill, that backfill never ends, and no view can be created any more."""
     burn = "length(translate(repeat('a', {0}), repeat('b', {0}), ''))".format
     with Cluster(workers=2) as cluster:
-        cluster.run(f"""CREATE TABLE big (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT); INSERT INTO fuse VALUES (0, 1);
+        cluster.run(f"""CREATE TABLE big (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT) WITH (on_conflict = 'replace'); INSERT INTO fuse VALUES (0, 1);
             CREATE MATERIALIZED VIEW costly AS SELECT max(size) AS size, max({burn('least(size, 50000)')}) AS burnt FROM fuse;
             CREATE MATERIALIZED VIEW spinner AS SELECT max({burn('size')}) FROM costly""")
         for _ in range(300):

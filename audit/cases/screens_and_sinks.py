@@ -41,6 +41,7 @@ def mended_row_holds_sink():
     fail, and the manual says that the sink goes on. It waits for an operator, and sends no later alert."""
     with Http() as hook, Cluster(workers=1) as c:
         send_alerts(c, hook, "AS SELECT id, 12 / n AS share FROM t")
+        c.run("ALTER TABLE t SET (on_conflict = 'replace')")
         for row in ["1, 1", "1, 2" if CONTROL else "1, 0", "1, 1", "2, 1"]:
             c.run(f"INSERT INTO t VALUES ({row})")
         have_sent(c, 10)

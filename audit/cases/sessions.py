@@ -17,7 +17,7 @@ COUNT = "SELECT count(*) AS n FROM pings"
 def default_now_overwrites_other_inserts():
     """Four sessions insert readings whose key has DEFAULT now(). Those within one epoch get the same time, and replace each other."""
     with Cluster(workers=1) as cluster:
-        cluster.run("CREATE TABLE readings (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at))")
+        cluster.run("CREATE TABLE readings (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at)) WITH (on_conflict = 'replace')")
 
         def insert(session):
             with psycopg.connect(cluster.dsn(), autocommit=True) as link:

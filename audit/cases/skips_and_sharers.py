@@ -6,7 +6,7 @@ from connectors_rig import Postgres, have_sent, sinks
 from rig import CONTROL, Cluster, bug, cramped, main, until
 from workers import cluster_of, load, noise, stops
 
-ORDERS = """CREATE TABLE o (id INT PRIMARY KEY, n INT); CREATE TABLE l (id INT PRIMARY KEY, o INT);
+ORDERS = """CREATE TABLE o (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE TABLE l (id INT PRIMARY KEY, o INT);
     CREATE MATERIALIZED VIEW orders AS TABLE o; CREATE MATERIALIZED VIEW lines AS TABLE l;
     INSERT INTO o VALUES (1, 1), (2, 2); INSERT INTO l VALUES (1, 1), (2, 2)"""
 

@@ -201,7 +201,7 @@ def resume_blames_a_running_view():
     fuse = "(SELECT max(length(translate(repeat('a', size), repeat('b', size), ''))) FROM fuse) f"
     counts = "SELECT k, count(*) FROM t GROUP BY k"
     with Cluster(workers=1) as c:
-        c.run(f"CREATE TABLE t (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT); CREATE MATERIALIZED VIEW b AS {counts}")
+        c.run(f"CREATE TABLE t (k INT); CREATE TABLE fuse (id INT PRIMARY KEY, size INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW b AS {counts}")
         c.run(f"CREATE MATERIALIZED VIEW s AS SELECT * FROM {f'({counts})' if CONTROL else ''} b, {fuse}")
         c.run("INSERT INTO fuse VALUES (0, 900000)")
         assert c.stop_spinners("s")

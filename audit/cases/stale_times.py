@@ -50,7 +50,7 @@ def condition_on_now_hides_copy_by_view():
 def unused_default_forbids_upsert_by_uuid():
     """A row with a UUID is saved and read three times. The third fails with 23505, though no statement uses `now()`."""
     with Cluster(workers=1) as c:
-        c.run(f"CREATE TABLE t (id UUID PRIMARY KEY, made TIMESTAMPTZ {'' if CONTROL else 'DEFAULT now()'})")
+        c.run(f"CREATE TABLE t (id UUID PRIMARY KEY, made TIMESTAMPTZ {'' if CONTROL else 'DEFAULT now()'}) WITH (on_conflict = 'replace')")
         status, reply = c.sql("INSERT INTO t VALUES ('550e8400-e29b-41d4-a716-446655440000', '2020-01-01'); SELECT * FROM t;" * 3)
         return status != 200, f"the status is {status}: {reply}"
 

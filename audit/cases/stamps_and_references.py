@@ -2,6 +2,7 @@
 
 import json
 import time
+from contextlib import suppress
 
 import psycopg
 from admitted_rig import Provider, apply, fetch, token
@@ -24,11 +25,14 @@ def default_now_hides_claimed_rows():
 
 @bug
 def repeatable_read_inserts_share_a_key():
-    """Under REPEATABLE READ, all inserts of a transaction get one `DEFAULT now()`, and so replace each other in silence."""
+    """Under REPEATABLE READ, all inserts of a transaction get one `DEFAULT now()`, and so replace each other in silence.
+    A refusal loses nothing."""
     with Cluster(workers=1) as c, psycopg.connect(c.dsn(), autocommit=True) as link:
-        link.execute("CREATE TABLE t (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at))")
+        link.execute("CREATE TABLE t (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at)) WITH (on_conflict = 'replace')")
         link.execute("BEGIN" if CONTROL else "BEGIN ISOLATION LEVEL REPEATABLE READ")
-        confirmed = sum(link.execute(f"INSERT INTO t VALUES (1, DEFAULT, {n})").rowcount for n in range(20))
+        confirmed = 0
+        with suppress(psycopg.errors.UniqueViolation):
+            confirmed = sum(link.execute(f"INSERT INTO t VALUES (1, DEFAULT, {n})").rowcount for n in range(20))
         link.execute("COMMIT")
         [kept] = link.execute("SELECT count(*) FROM t").fetchone()
         return kept != confirmed, f"the table has {kept} of {confirmed} confirmed rows"

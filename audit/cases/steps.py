@@ -18,7 +18,7 @@ from rig import NO_ANSWER, PATIENCE, Cluster, bug, main, options, spawn, until
 MOVES = 120_000
 WORKER = {"worker": ["--memory", "32MiB", "--view-cpu-limit", "1h"]}
 SCHEMA = """
-    CREATE TABLE ports (id INT PRIMARY KEY, edit INT, name TEXT);
+    CREATE TABLE ports (id INT PRIMARY KEY, edit INT, name TEXT) WITH (on_conflict = 'replace');
     CREATE TABLE moves (id INT PRIMARY KEY, port INT, batch INT, truck INT);
     CREATE TABLE pings (port INT, n INT) WITH (retention = '1 second');
     CREATE MATERIALIZED VIEW named AS SELECT m.id, truck, edit, batch, name FROM moves m JOIN ports p ON p.id = port;

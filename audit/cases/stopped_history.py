@@ -2,7 +2,7 @@
 
 from rig import CONTROL, WIDE_COLUMNS, Cluster, bug, cramped, main, wide_batch
 
-SCHEMA = f"""CREATE TABLE fees ({WIDE_COLUMNS}) WITH (history = '1 day'); CREATE TABLE trips (id BIGINT, at TIMESTAMPTZ);
+SCHEMA = f"""CREATE TABLE fees ({WIDE_COLUMNS}) WITH (on_conflict = 'replace', history = '1 day'); CREATE TABLE trips (id BIGINT, at TIMESTAMPTZ);
     CREATE MATERIALIZED VIEW bill AS SELECT f.n FROM trips t JOIN fees FOR SYSTEM_TIME AS OF t.at f ON f.id = t.id"""
 
 

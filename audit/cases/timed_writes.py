@@ -6,7 +6,8 @@ from contextlib import suppress
 import psycopg
 from rig import CONTROL, Cluster, bug, main, until
 
-READINGS = "CREATE TABLE t (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at))"
+UNIQUE_READINGS = "CREATE TABLE t (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at))"
+READINGS = f"{UNIQUE_READINGS} WITH (on_conflict = 'replace')"
 COPY = "INSERT INTO done SELECT id FROM jobs WHERE due <= now() AND NOT sent"
 RIPE = "due <= now()" if CONTROL else "id IN (SELECT id FROM ripe)"
 
@@ -74,7 +75,7 @@ def series_from_now_replaces_rows():
 def fetched_now_in_key_replaces_rows():
     """A client asks for `now()` and passes it back as the key. Its transaction's inserts replace each other in silence."""
     with Cluster(workers=1) as c, psycopg.connect(c.dsn(), autocommit=True) as link:
-        link.execute(READINGS)
+        link.execute(UNIQUE_READINGS)
         confirmed = 0
         with suppress(psycopg.errors.UniqueViolation), link.transaction():
             for _ in range(3):
@@ -99,11 +100,11 @@ def undone_copy_forbids_delete():
 
 @bug
 def stamped_insert_waits_for_workers():
-    """An INSERT of a whole row needs no worker. With `DEFAULT now()` in its key it gets no answer while the worker is down."""
+    """An INSERT that replaces a whole row needs no worker. With the time in its key it gets no answer while the worker is down."""
     with Cluster(workers=1) as c:
         c.run(READINGS)
         c.kill("w1")
-        at = "'2020-01-01'" if CONTROL else "DEFAULT"
+        at = "'2020-01-01'" if CONTROL else "date_trunc('second', now())"
         status, reply = c.sql(f"INSERT INTO t VALUES (1, {at}, 1)", timeout=20)
         return status != 200, f"the status is {status}: {reply}"
 
@@ -122,7 +123,7 @@ def stamped_row_forbids_replacing_another():
 def month_in_key_is_refused():
     """A request writes this month's row twice. The key is rounded to a span, but by `to_char`, and so it fails with 23505."""
     with Cluster(workers=1) as c:
-        c.run("CREATE TABLE totals (month TEXT PRIMARY KEY, n INT)")
+        c.run("CREATE TABLE totals (month TEXT PRIMARY KEY, n INT) WITH (on_conflict = 'replace')")
         month = f"to_char({'current_date' if CONTROL else 'now()'}, 'YYYY-MM')"
         status, reply = c.sql(f"INSERT INTO totals VALUES ({month}, 1); INSERT INTO totals VALUES ({month}, 2)")
         return status != 200, f"the status is {status}: {reply}"

@@ -139,9 +139,9 @@ def default_statement_timestamp_upserts_share_a_key():
 
 @bug
 def two_gateways_give_out_one_microsecond():
-    """Loaders on two gateways insert rows whose key is `DEFAULT now()`. Some get the same time, and replace each other in silence."""
+    """Loaders on two gateways insert rows whose key is the time. Some get the same one, and replace each other in silence."""
     with Cluster(workers=1, gateways=2) as c:
-        c.run("CREATE TABLE t (at TIMESTAMPTZ DEFAULT now() PRIMARY KEY, n INT)")
+        c.run("CREATE TABLE t (at TIMESTAMPTZ DEFAULT statement_timestamp() PRIMARY KEY, n INT) WITH (on_conflict = 'replace')")
         confirmed = []
 
         def load(via):
@@ -194,7 +194,7 @@ def subscribe_has_another_current_schema():
 def disowned_epoch_makes_pollers_spin():
     """A snapshot names the disowned epoch again. So each poll gets another one at once, until some later epoch is sealed."""
     with Cluster(workers=1) as c:
-        c.run("CREATE TABLE t (id INT PRIMARY KEY)")
+        c.run("CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace')")
         query = "TABLE t" if CONTROL else "SELECT id, statement_timestamp() FROM t"
         epoch, snapshots = c.sql(f"INSERT INTO t VALUES (1); {query}")[1]["epoch"], 0
         while snapshots < 1000 and (messages := fetch(c, after=epoch, **{"query.q": "TABLE t"})[1]) and messages[0]["type"] == "snapshot":

@@ -195,7 +195,7 @@ def second_spinner_holds_replaced_views_sink():
     so the sink sends nothing until `max_lag`, where the manual says a minute."""
     costly = "SELECT id, n FROM t WHERE length(translate(repeat('a', n), repeat('b', n), '')) = n"
     with Http() as receiver, Cluster(workers=1) as c:
-        c.run("CREATE TABLE t (id INT PRIMARY KEY, n INT)")
+        c.run("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace')")
         if not CONTROL:
             c.run(f"CREATE MATERIALIZED VIEW costly AS {costly}")
         c.run(f"CREATE MATERIALIZED VIEW alerts AS {costly if CONTROL else 'TABLE costly'}")
@@ -212,7 +212,7 @@ def second_spinner_holds_replaced_views_sink():
 def fail_and_mend(query):
     """One row fails for one epoch, and gets its value back. Gives the events that a webhook gets of that, and the cluster's state."""
     with Http() as receiver, Cluster(workers=1) as c:
-        c.run("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (6, 1), (11, 99)")
+        c.run("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (6, 1), (11, 99)")
         c.run("CREATE TABLE d (id INT PRIMARY KEY, m INT); INSERT INTO d VALUES (0, 0), (3, 3)")
         c.run(f"CREATE MATERIALIZED VIEW v AS {query}")
         c.run(f"CREATE SINK s FROM v WITH (webhook_url = '{receiver.url}', snapshot = false)")

@@ -76,7 +76,7 @@ def restore(cluster):
 
 def make_costly_view(cluster, hook):
     """A row of `t` costs the view `v` the square of its `n`."""
-    cluster.run("""CREATE TABLE t (id INT PRIMARY KEY, n INT);
+    cluster.run("""CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace');
                    CREATE MATERIALIZED VIEW v AS SELECT id, count(*) FROM t, generate_series(1, n) a, generate_series(a, a + n) b
                    WHERE md5(a::text || b) < 'g' GROUP BY id""")
     cluster.run(f"CREATE SINK alerts FROM v WITH (webhook_url = '{hook.url}', emit = 'inserts')")

@@ -60,7 +60,7 @@ def stop_of_older_views_stops_new_view():
     fuse = f"SELECT count(*) AS burnt FROM fuse {' '.join(f'JOIN fuse f{n} USING (id)' for n in range(6))}"
     with Cluster(workers=1, flags={"coordinator": ["--failure-timeout", "30s"]}) as c:
         c.run("""CREATE TABLE sales (shop INT, item INT, amount INT) WITH (retention = '1 second');
-            CREATE TABLE shops (shop INT PRIMARY KEY, region INT); CREATE TABLE items (item INT PRIMARY KEY, kind INT);
+            CREATE TABLE shops (shop INT PRIMARY KEY, region INT) WITH (on_conflict = 'replace'); CREATE TABLE items (item INT PRIMARY KEY, kind INT) WITH (on_conflict = 'replace');
             CREATE TABLE fuse (id INT)""")
         c.run(";".join(f"""CREATE MATERIALIZED VIEW by_{call} AS SELECT * FROM
             (SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) GROUP BY 1) q, ({fuse}) f"""

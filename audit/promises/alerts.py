@@ -180,7 +180,7 @@ def shown_alerts(run, rng):
         subprocess.run(["tansu", "topic", "create", "changes", "--partitions=1", f"--broker=tcp://{broker.address}"], check=True)
         run.begin(rate=1000)
         run.may_stop.add("prod.alerts")
-        run.must(f"""CREATE TABLE signs (id INT PRIMARY KEY, n INT); CREATE SCHEMA prod;
+        run.must(f"""CREATE TABLE signs (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE SCHEMA prod;
             CREATE MATERIALIZED VIEW prod.alerts AS {ALERTS}; CREATE MATERIALIZED VIEW prod.sound AS {SOUND};
             CREATE SINK hook FROM prod.alerts WITH ({receiver.options('hook')});
             CREATE SINK changes FROM prod.alerts WITH ({broker.options('changes')}, envelope = 'debezium');

@@ -353,7 +353,7 @@ def migrations(run, rng):
     names = lambda: {table["name"] for table in run.catalog()["tables"]}
 
     def migrate(rng, n):
-        run.must(f"CREATE TABLE IF NOT EXISTS old{n} (id INT PRIMARY KEY, v REAL)")
+        run.must(f"CREATE TABLE IF NOT EXISTS old{n} (id INT PRIMARY KEY, v REAL) WITH (on_conflict = 'replace')")
         run.must(f"INSERT INTO old{n} SELECT id, 0.1 FROM generate_series(1, 100) id")
         fails, empties, hangs_up = (rng.random() < 0.5 for _ in range(3))
         script = (f"CREATE TABLE new{n} (id INT PRIMARY KEY, v REAL); INSERT INTO new{n} SELECT * FROM old{n};" + f"DELETE FROM old{n};" * empties
@@ -407,7 +407,7 @@ def large_snapshots(run, rng):
     """Subscribers take snapshots of a view that is larger than their gateway, while it is edited, a small worker joins and others crash."""
     cluster, count, end, outcomes = run.cluster, 100_000, time() + 40, Counter()
     run.begin(RATE)
-    run.must("CREATE TABLE pages (id INT PRIMARY KEY, rev INT); CREATE MATERIALIZED VIEW book AS SELECT id, rev, repeat(md5(id::text), 25) AS text FROM pages")
+    run.must("CREATE TABLE pages (id INT PRIMARY KEY, rev INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW book AS SELECT id, rev, repeat(md5(id::text), 25) AS text FROM pages")
     for first in range(0, count, 10_000):
         run.must(f"INSERT INTO pages SELECT n, 0 FROM generate_series({first}, {first + 9999}) n")
     revs, heard = [], []

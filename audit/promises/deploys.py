@@ -142,12 +142,14 @@ def grants(run, rng):
 
 @scenario(workers=3, gateways=3)
 def constraints(run, rng):
-    """Batches and statements write a table with defaults, a check and a generated column, while nodes are harmed. Some break the check."""
-    cluster, numbers, outcomes = run.cluster, itertools.count(0, 3), {}
+    """Batches and statements write a table with defaults, a check and a generated column, while nodes are harmed. Some break the check.
+    Three rivals insert the same keys into another."""
+    cluster, numbers, outcomes, claims, claimants = run.cluster, itertools.count(0, 3), {}, [], itertools.count()
     run.begin(RATE)
     run.must("""CREATE TABLE parcels (id INT PRIMARY KEY, net_kg INT CHECK (net_kg > 0), grams INT GENERATED ALWAYS AS (net_kg * 1000) STORED,
-                                      label UUID DEFAULT gen_random_uuid(), state TEXT DEFAULT 'new', note TEXT);
-                CREATE MATERIALIZED VIEW booked AS SELECT id, net_kg, grams, label, state, note FROM parcels""")
+                                      label UUID DEFAULT gen_random_uuid(), state TEXT DEFAULT 'new', note TEXT) WITH (on_conflict = 'replace');
+                CREATE MATERIALIZED VIEW booked AS SELECT id, net_kg, grams, label, state, note FROM parcels;
+                CREATE TABLE claims (load INT PRIMARY KEY, claimant INT)""")
 
     def parcels(rng):
         first, is_sound = next(numbers), rng.random() < 0.7
@@ -177,7 +179,15 @@ def constraints(run, rng):
                 promise, code = ("P104", "23505") if is_sound else ("P131", "23514")
                 run.check(promise, refusal.args[0] == code or refusal.args[0][:2] in ("40", "53", "57"), f"wanted {code}, got {refusal}")
 
-    witness, end = Witness(run, "P131", ["booked"]), repeat(run, by_batch, by_statement, pause=0.25)
+    def claim(rng):
+        load, claimant = len(claims) // 3, next(claimants)
+        insert = f"INSERT INTO claims VALUES ({load}, {claimant})"
+        status, reply = cluster.sql(rng.choice([insert, f"BEGIN; {insert}; COMMIT"]), via=any_gateway(run, rng), timeout=5)
+        is_duplicate = status == 400 and reply["error"]["code"] == "unique_violation"
+        run.check("P104", is_duplicate or status in (0, 200, 429, 503), f"a claim got {reply}")
+        claims.append((load, claimant, "duplicate" if is_duplicate else status))
+
+    witness, end = Witness(run, "P131", ["booked"]), repeat(run, by_batch, by_statement, claim, claim, claim, pause=0.25)
     harass(run, rng, 30)()
     blackout(run)
     end()
@@ -190,6 +200,11 @@ def constraints(run, rng):
         run.check("P105 P131", not wrong and not torn, f"epoch {epoch} has the wrong rows {wrong[:2]}, and the partial or refused writes {torn[:3]}")
     lost = [first for first, outcome in outcomes.items() if outcome == "stored" and first not in sizes]
     run.check("P131", not lost and len(set(labels.values()) - {None}) == len(labels), f"the writes {lost[:3]} are lost, or two rows have one label")
+    holders = dict(run.must("TABLE claims")["rows"])
+    wrong = [(load, claimant, outcome) for load, claimant, outcome in claims
+             if outcome == 200 and holders.get(load) != claimant or outcome == "duplicate" and holders.get(load, claimant) == claimant]
+    run.check("P104", not wrong, f"the claims {wrong[:3]} disagree with the stored ones")
+    run.note(str(dict(Counter(outcome for _, _, outcome in claims))))
     run.note(str(dict(Counter(outcomes.values()))))
 
 

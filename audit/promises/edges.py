@@ -181,7 +181,7 @@ def contended(run, rng):
     """While nodes are harmed, clients append their statements' numbers to the same few rows, and update rows that others delete or send anew."""
     cluster, numbers, history, reads, deleted = run.cluster, itertools.count(1), [], [], set()
     run.begin(RATE)
-    run.must("""CREATE TABLE cells (id INT PRIMARY KEY, trail TEXT); CREATE MATERIALIZED VIEW trails AS SELECT * FROM cells;
+    run.must("""CREATE TABLE cells (id INT PRIMARY KEY, trail TEXT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW trails AS SELECT * FROM cells;
                 CREATE TABLE doomed (id INT PRIMARY KEY, n INT); CREATE TABLE marks (id INT PRIMARY KEY, seq INT, n INT);
                 CREATE MATERIALIZED VIEW all_marks AS SELECT id, seq FROM marks""")
     run.must("INSERT INTO cells SELECT n, '' FROM generate_series(0, 7) n; INSERT INTO doomed SELECT n, 0 FROM generate_series(0, 999) n")

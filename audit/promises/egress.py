@@ -213,7 +213,7 @@ def silent_trucks(run, rng):
     with Receiver() as receiver:
         Path(SECRETS.name, "hook").write_text(receiver.secret)
         run.begin(rate=1000)
-        run.must(f"""CREATE TABLE sightings (truck INT PRIMARY KEY, at TIMESTAMPTZ);
+        run.must(f"""CREATE TABLE sightings (truck INT PRIMARY KEY, at TIMESTAMPTZ) WITH (on_conflict = 'replace');
             CREATE MATERIALIZED VIEW silent_trucks AS SELECT truck, at FROM sightings WHERE at < now() - INTERVAL '3 seconds';
             CREATE SINK alerts FROM silent_trucks WITH ({receiver.options('alerts')}, emit = 'inserts')""")
         fall_silent_twice(run, run.cluster, receiver, 300)

@@ -191,10 +191,10 @@ def rival_migrations(run, rng):
 
     unsure, wait = set(), harass(run, rng, 40, hands=1)
     for n in itertools.takewhile(lambda _: time() < end, itertools.count()):
-        run.must(f"CREATE TABLE IF NOT EXISTS old{n} (id INT PRIMARY KEY, v INT)")
+        run.must(f"CREATE TABLE IF NOT EXISTS old{n} (id INT PRIMARY KEY, v INT) WITH (on_conflict = 'replace')")
         run.must(f"INSERT INTO old{n} SELECT id, id FROM generate_series(1, 100) id")
         kind, fails = rng.choice(["migrate", "drop", "delete", "overwrite", "truncate"]), rng.random() < 0.7
-        copy, drop = f"CREATE TABLE IF NOT EXISTS new{n} (id INT PRIMARY KEY, v INT); INSERT INTO new{n} SELECT * FROM old{n};", f"DROP TABLE old{n}"
+        copy, drop = f"CREATE TABLE IF NOT EXISTS new{n} (id INT PRIMARY KEY, v INT) WITH (on_conflict = 'replace'); INSERT INTO new{n} SELECT * FROM old{n};", f"DROP TABLE old{n}"
         replies = []
         other = run.task(rival, n, kind, copy + drop, lambda replies=replies: bool(replies))
         script = copy + "INSERT INTO busy VALUES (1);" * 12 + f"SELECT 1 / (count(*) - count(*)) FROM new{n};" * fails + drop

@@ -17,7 +17,7 @@ DELAY = 5
 TABLES = f"""CREATE SCHEMA prod; CREATE SCHEMA green; CREATE TABLE fuse (id INT PRIMARY KEY, size INT);
     CREATE TABLE ticks (port INT, at TIMESTAMPTZ, WATERMARK FOR at AS at - INTERVAL '{DELAY} seconds') WITH (timestamp_unit = 'seconds');
     CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ); CREATE TABLE drafts (n INT);
-    CREATE TABLE staff (id INT PRIMARY KEY, port INT); CREATE TABLE counter (n INT PRIMARY KEY)"""
+    CREATE TABLE staff (id INT PRIMARY KEY, port INT); CREATE TABLE counter (n INT PRIMARY KEY) WITH (on_conflict = 'replace')"""
 
 
 class Model:

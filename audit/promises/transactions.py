@@ -18,7 +18,7 @@ ACCOUNTS = 300
 UNKNOWN_SQLSTATES = ("40003", "57P03")
 STAMP = "CREATE OR REPLACE MATERIALIZED VIEW stamp AS SELECT {} AS id, count(*) AS n FROM receipts"
 SCHEMA = f"""
-    CREATE TABLE payers (id INT PRIMARY KEY, balance INT); INSERT INTO payers SELECT n, 0 FROM generate_series(0, {ACCOUNTS - 1}) n;
+    CREATE TABLE payers (id INT PRIMARY KEY, balance INT) WITH (on_conflict = 'replace'); INSERT INTO payers SELECT n, 0 FROM generate_series(0, {ACCOUNTS - 1}) n;
     CREATE TABLE payees (id INT PRIMARY KEY, balance INT); INSERT INTO payees SELECT n, 0 FROM generate_series(0, {ACCOUNTS - 1}) n;
     CREATE TABLE transfers (id INT); CREATE TABLE receipts (id INT PRIMARY KEY);
     CREATE MATERIALIZED VIEW paid AS SELECT id, balance FROM payers WHERE balance <> 0;

@@ -28,7 +28,7 @@ async def runaway_views(cluster, traffic, rng):
     """A view spins or outgrows memory while a node dies. Only that view falls behind or is stopped, and it is right again once resumed."""
     clients = traffic.clients
     await clients.must(f"""
-        CREATE TABLE sizes (id INT PRIMARY KEY, n INT);
+        CREATE TABLE sizes (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace');
         CREATE TABLE uses (id INT, serial INT);
         CREATE MATERIALIZED VIEW harmless AS SELECT sum(n) AS n FROM sizes;
         CREATE MATERIALIZED VIEW spins AS SELECT sum({SLOW}) AS n FROM sizes WHERE id = 1;

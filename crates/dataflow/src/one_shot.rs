@@ -230,6 +230,7 @@ fn table_of(types: &[Type]) -> Table {
         expiry: None,
         history: None,
         timestamp_unit: None,
+        replaces_rows: false,
         constraints: Default::default(),
         alterations: Default::default(),
     }

@@ -31,6 +31,7 @@ fn main() {
         expiry: None,
         history: None,
         timestamp_unit: None,
+        replaces_rows: false,
         constraints: Default::default(),
         alterations: Default::default(),
     };

@@ -21,6 +21,17 @@ pub struct Error {
     pub sqlstate: &'static str,
     pub message: String,
     pub hint: Cow<'static, str>,
+    pub violation: Option<Box<KeyViolation>>,
+}
+
+/// What PostgreSQL tells of a duplicate key beside its message. Drivers and ORMs read these fields.
+#[derive(Clone, Debug, PartialEq)]
+pub struct KeyViolation {
+    pub schema: String,
+    pub table: String,
+    pub constraint: String,
+    /// It names the key.
+    pub detail: Option<String>,
 }
 
 /// By what the caller should do next.
@@ -66,7 +77,7 @@ impl Error {
             Kind::Unavailable => ("57P03", "Try again, on any gateway. The status says what the cluster is doing."),
             Kind::Internal => ("XX000", "This is a bug in Freshet. Please report it, with the gateway's log."),
         };
-        Error { kind, code: code.into(), sqlstate, message: message.to_string(), hint: hint.into() }
+        Error { kind, code: code.into(), sqlstate, message: message.to_string(), hint: hint.into(), violation: None }
     }
 
     #[must_use]

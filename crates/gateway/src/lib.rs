@@ -39,7 +39,7 @@ use tokio::sync::watch;
 
 pub use access::{Grant, JwtOptions};
 pub use copies::views_awaiting_copies;
-pub use error::{Error, Kind, Result};
+pub use error::{Error, KeyViolation, Kind, Result};
 pub use freshet_sharing::TEAMS_FROM_WORKERS;
 pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, hash_key, pack};
 pub use late::EventTimes;

@@ -31,8 +31,12 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 
 /// Gives a catalog the fields of the live types. Every catalog that the ledger refers to gets this.
 pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
-    let tree = Tree::of(old);
-    tree.into_type()
+    let mut tree = Tree::of(old);
+    tree.edit("Table", |table| table.add("replaces_rows", false))?;
+    let mut catalog: Catalog = tree.into_type()?;
+    // Until format 5, an `INSERT` replaced the row of its key, and the tables' writers rely on that.
+    catalog.tables.values_mut().for_each(|table| table.replaces_rows = table.key.is_some());
+    Ok(catalog)
 }
 
 /// Fills in what follows from the rest of a reshaped catalog. Only the one that is in effect gets this.

@@ -199,5 +199,9 @@ pub fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
         [(b'S', severity), (b'V', severity), (b'C', error.sqlstate), (b'M', &error.message), (b'H', &error.hint)];
     // Drivers prepare the statement again only if the error names the routine that raises it in PostgreSQL.
     let routine = (error.message == RESULT_CHANGED).then_some((b'R', "RevalidateCachedQuery"));
-    fields.into_iter().chain(routine).map(|(code, text)| (code, text.replace('\0', ""))).collect()
+    let violation = error.violation.iter().flat_map(|it| {
+        let names = [(b's', &*it.schema), (b't', &it.table), (b'n', &it.constraint)];
+        it.detail.as_deref().map(|detail| (b'D', detail)).into_iter().chain(names)
+    });
+    fields.into_iter().chain(violation).chain(routine).map(|(code, text)| (code, text.replace('\0', ""))).collect()
 }

@@ -106,6 +106,8 @@ pub struct Table {
     pub history: Option<Duration>,
     /// What a number counts when it is sent for a timestamp. Without it, only likely milliseconds are accepted.
     pub timestamp_unit: Option<TimestampUnit>,
+    /// Whether a plain `INSERT` or a `COPY` replaces the row of its key, as `on_conflict = 'replace'` asks. A batch always does.
+    pub replaces_rows: bool,
     pub constraints: crate::Constraints,
     pub alterations: Alterations,
 }
@@ -131,8 +133,8 @@ impl TimestampUnit {
 /// What `ALTER TABLE` has done to a table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alterations {
-    /// The last version that changed the table's name, columns, timestamp unit or policies. A batch that was decoded
-    /// with an earlier version is refused.
+    /// The last version that changed the table's name, columns, timestamp unit, `on_conflict` or policies. A batch that was
+    /// decoded with an earlier version is refused.
     pub version: CatalogVersion,
     /// For each added column, in order, the number that it took from [`Catalog::next_id`]. That dates it relative to
     /// the views.

@@ -221,6 +221,7 @@ impl KafkaSource {
             expiry: None,
             history: None,
             timestamp_unit: None,
+            replaces_rows: false,
             constraints: Default::default(),
             alterations: Default::default(),
         }

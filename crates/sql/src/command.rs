@@ -37,15 +37,16 @@ pub struct Write {
     /// must still compute generated columns, and test `NOT NULL` and checks.
     pub plan: Plan,
     pub repeated_keys: RepeatedKeys,
-    /// The columns that a plain `INSERT` into a keyed table leaves out. The caller must refuse to replace a row that has
+    /// Whether it is a `COPY` or an `INSERT` without `ON CONFLICT`, into a keyed table. Unless that table replaces rows, the
+    /// caller must refuse a key that is repeated or has a row.
+    pub is_plain_insert: bool,
+    /// The columns that it leaves out, if the table does replace rows. The caller must refuse to replace a row that has
     /// a value in one of them.
     pub omitted: Vec<usize>,
     /// The columns for which the caller must compute the default, since it is random and the rows are those of a query.
     pub random: Vec<usize>,
     /// The columns of the key that a plain `INSERT` leaves to a default of the time, in any of its rows.
     pub stamped: Vec<usize>,
-    /// All columns that it may leave to their defaults.
-    pub defaulted: Vec<usize>,
     /// What the defaults read as `now()`.
     pub now: Timestamp,
 }
@@ -53,7 +54,8 @@ pub struct Write {
 /// What becomes of two rows of one statement that have the same key.
 #[derive(Clone, Debug, PartialEq)]
 pub enum RepeatedKeys {
-    /// There can be none, or the plan is one `Op::Values` with the rows as they were written, of which the last wins.
+    /// There can be none, or [`Write::is_plain_insert`] rules them out, or the plan is one `Op::Values` with the rows as they
+    /// were written, of which the last wins.
     LastWins,
     /// The last in this order wins. Two that tie in it are refused. Every key is one of the plan's columns.
     ByOrder(Vec<SortKey>),

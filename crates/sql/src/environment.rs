@@ -34,8 +34,6 @@ pub struct Environment<'a> {
     pub statement_time: Option<Timestamp>,
     /// Whether a statement that was planned has asked for that.
     pub reads_statement_time: Cell<bool>,
-    /// It becomes [`crate::Write::defaulted`].
-    pub defaulted: std::cell::RefCell<std::collections::BTreeSet<usize>>,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
     pub evaluate: &'a Evaluate<'a>,
 }
@@ -53,7 +51,6 @@ impl Default for Environment<'_> {
             now: Timestamp(0),
             statement_time: None,
             reads_statement_time: Cell::default(),
-            defaulted: Default::default(),
             random_uuid: || Value::Null,
             evaluate: &|_| Err(Error::unsupported("recursion")),
         }

@@ -39,6 +39,7 @@ pub use settings::{Assignment, Control, Settings, zone_name};
 pub use show_create::enum_type;
 pub use syntax::event_time::quote_asof;
 pub use syntax::{CopyFormat, Directive, Subscribe, written_name_as_sql};
+pub use system::key_name;
 
 /// One statement, known to parse.
 #[derive(Clone, Debug, PartialEq)]

@@ -19,6 +19,7 @@ pub fn create_statement(catalog: &Catalog, relation: Relation, shows_source: boo
             options.extend(table.history.map(|time| ("history", interval(time))));
             options.extend(table.expiry.as_ref().and_then(|it| Some(("ttl_expiration_expression", it.sql.clone()?))));
             options.extend(table.timestamp_unit.map(|unit| ("timestamp_unit", unit.name().to_owned())));
+            options.extend(table.replaces_rows.then(|| ("on_conflict", "replace".to_owned())));
             options.extend(source.into_iter().flat_map(crate::define::options_of_source));
             let from = source.and_then(TableSource::named);
             options.retain(|(name, _)| from.is_none() || !crate::define::is_shared(name));

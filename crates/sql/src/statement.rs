@@ -5,7 +5,7 @@ use freshet_protocol::work::Operation;
 use freshet_scalar::text::{quote_identifier, quote_literal};
 use sqlparser::ast;
 
-use crate::bind::{Binder, Query, Replacement, updates_on_conflict};
+use crate::bind::{Binder, Insertion, Query, updates_on_conflict};
 use crate::error::refuse;
 use crate::explain::explain;
 use crate::optimize::optimize;
@@ -49,7 +49,7 @@ fn certain_set_configs(syntax: &Syntax) -> usize {
 
 fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
-    let write = |((table, rel, mut row), Replacement { order, omitted, random, stamped }), operation| {
+    let write = |((table, rel, mut row), Insertion { is_plain_insert, order, omitted, random, stamped }), operation| {
         let repeated_keys = match (syntax, order) {
             (Syntax::Insert(insert), _) if updates_on_conflict(insert) => RepeatedKeys::Refused,
             (_, Some(order)) => RepeatedKeys::ByOrder(by_columns(order, &mut row)),
@@ -57,8 +57,17 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         };
         let plan = optimize(context, rel, row)?.plan;
         let now = context.environment.map(|session| session.now).unwrap_or_default();
-        let defaulted = context.environment.iter().flat_map(|session| session.defaulted.take()).collect();
-        Ok(Command::Write(Write { table, operation, plan, repeated_keys, omitted, random, stamped, defaulted, now }))
+        Ok(Command::Write(Write {
+            table,
+            operation,
+            plan,
+            repeated_keys,
+            is_plain_insert,
+            omitted,
+            random,
+            stamped,
+            now,
+        }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
@@ -81,8 +90,8 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             select(context, binder.in_listed_order(query)).map(Command::Select)
         }
         Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
-        Syntax::Update(update) => write((binder.update(update)?, Replacement::default()), Operation::Insert),
-        Syntax::Delete(delete) => write((binder.delete(delete)?, Replacement::default()), Operation::Delete),
+        Syntax::Update(update) => write((binder.update(update)?, Insertion::default()), Operation::Insert),
+        Syntax::Delete(delete) => write((binder.delete(delete)?, Insertion::default()), Operation::Delete),
         Syntax::ExplainQuery(query) => explained(binder.query(query)?),
         Syntax::ExplainView { name, analyze } => match catalog.find(catalog.whole_name(&binder.resolve_name(name)?)) {
             Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {

@@ -77,11 +77,6 @@ impl Cluster {
         all.or_else(|| Some(self.sealed.values().rev().take_while(is_late_enough).last()?.epoch))
     }
 
-    /// The newest of the known epochs whose time is earlier than this.
-    pub fn last_before(&self, time: Timestamp) -> Option<Epoch> {
-        self.sealed.values().rfind(|sealed| sealed.time < time).map(|sealed| sealed.epoch)
-    }
-
     /// Whether the last rest that this gateway has heard of came after this epoch.
     pub fn has_rested_after(&self, epoch: Epoch) -> bool {
         self.rest.is_some_and(|(rested, _)| rested == epoch)

@@ -24,6 +24,7 @@ fn table(ty: Type) -> Table {
         expiry: None,
         history: None,
         timestamp_unit: None,
+        replaces_rows: false,
         constraints: Default::default(),
         alterations: Default::default(),
     }

@@ -1,10 +1,10 @@
 -- The tables and views of a new golden store. Between them they use every operator that keeps state.
 -- Statements are sent one paragraph at a time.
 
-CREATE TABLE regions (id INT PRIMARY KEY, name TEXT);
-CREATE TABLE ports (id INT PRIMARY KEY, region INT, name TEXT, depth NUMERIC(6, 2), tags TEXT[], details JSONB);
-CREATE TABLE ships (id BIGINT PRIMARY KEY, flag TEXT, length DOUBLE PRECISION, built DATE, idle BOOLEAN);
-CREATE TABLE calls (id BIGINT PRIMARY KEY, ship BIGINT, port INT, fee NUMERIC(10, 2), stay INTERVAL);
+CREATE TABLE regions (id INT PRIMARY KEY, name TEXT) WITH (on_conflict = 'replace');
+CREATE TABLE ports (id INT PRIMARY KEY, region INT, name TEXT, depth NUMERIC(6, 2), tags TEXT[], details JSONB) WITH (on_conflict = 'replace');
+CREATE TABLE ships (id BIGINT PRIMARY KEY, flag TEXT, length DOUBLE PRECISION, built DATE, idle BOOLEAN) WITH (on_conflict = 'replace');
+CREATE TABLE calls (id BIGINT PRIMARY KEY, ship BIGINT, port INT, fee NUMERIC(10, 2), stay INTERVAL) WITH (on_conflict = 'replace');
 CREATE TABLE moves (ship BIGINT, port INT, tons INT, cargo TEXT, at TIMESTAMPTZ, WATERMARK FOR at AS at - INTERVAL '1 hour')
     WITH (retention = '300000 days');
 CREATE TABLE scans (yard INT, container INT);

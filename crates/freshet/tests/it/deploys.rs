@@ -86,7 +86,7 @@ async fn query_that_a_swap_overtakes_reads_old_view() {
     let (_directory, mut cluster) =
         crate::support::cluster(|layout| freshet_launch::Layout { workers: 1, gateways: 1, ..layout }).await;
     let client = cluster.client();
-    client.sql("CREATE TABLE t (n INT PRIMARY KEY)").await.unwrap();
+    client.sql("CREATE TABLE t (n INT PRIMARY KEY) WITH (on_conflict = 'replace')").await.unwrap();
     for (schema, release) in [("prod", 1), ("next", 2)] {
         let query = format!("SELECT {release} AS number, count(*) FROM t");
         let views =
@@ -124,6 +124,11 @@ async fn query_that_a_swap_overtakes_reads_old_view() {
 
 #[test]
 fn interleaved_transactions_go_as_in_postgresql() {
+    check("interleavings.py", "2");
+}
+
+#[test]
+fn interleaved_transactions_replace_rows_as_upserts_do_in_postgresql() {
     check("interleavings.py", "1");
 }
 

@@ -353,7 +353,7 @@ async fn relay_beside_lagging_pool_is_cut() {
     let lagging = cluster.add_to_pool("east").unwrap();
     cluster.settle().await.unwrap();
     let client = cluster.client();
-    let ddl = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30000);
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace'); INSERT INTO t SELECT generate_series(1, 30000);
         CREATE MATERIALIZED VIEW wide AS SELECT id, repeat('x', 4000) FROM t;
         CREATE MATERIALIZED VIEW beside WITH (pool = 'east') AS SELECT count(*) FROM t";
     let made = client.sql(ddl).await.unwrap().epoch;

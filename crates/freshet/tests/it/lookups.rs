@@ -20,7 +20,7 @@ async fn a_lookup_sees_one_whole_epoch_while_workers_join_die_and_spill() {
         cluster(|layout| Layout { workers: 3, threads: 2, gateways: 1, worker_flags, ..layout }).await;
     let client = cluster.client();
     let ddl = format!(
-        "CREATE TABLE t (id INT PRIMARY KEY, round INT, filler TEXT);
+        "CREATE TABLE t (id INT PRIMARY KEY, round INT, filler TEXT) WITH (on_conflict = 'replace');
          CREATE MATERIALIZED VIEW v AS SELECT id, round, (id + round) % {CHANGING_ROWS} AS slot, filler FROM t;
          CREATE INDEX ON v (slot);
          INSERT INTO t SELECT i, 0, '' FROM generate_series(1, {CHANGING_ROWS}) AS s(i)"

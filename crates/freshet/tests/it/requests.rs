@@ -186,7 +186,10 @@ async fn query_waits_for_stuck_pool() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn update_from_slow_pool_blocks_feed() {
-    let mut scene = Scene::new(&format!("{TOTAL}; CREATE TABLE orders (id INT PRIMARY KEY, n BIGINT)")).await;
+    let mut scene = Scene::new(&format!(
+        "{TOTAL}; CREATE TABLE orders (id INT PRIMARY KEY, n BIGINT) WITH (on_conflict = 'replace')"
+    ))
+    .await;
     scene.run("INSERT INTO orders VALUES (0, 0)").await;
     // It reads `total`, is slow enough to meet a conflict, and is then ready to lock its row.
     let slow = "UPDATE orders SET n = (SELECT * FROM total) + length(btrim(repeat('a', 30000 + n::int), repeat('é', 200000) || 'a'))

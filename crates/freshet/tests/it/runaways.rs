@@ -24,7 +24,7 @@ const WAIT_MAX: Duration = Duration::from_secs(120);
 const SLOW: &str = "length(translate(repeat('a', n), repeat('b', n), ''))";
 
 /// Ten thousand facts that all join one dimension row.
-const DIMENSION: &str = "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT); CREATE TABLE moves (id INT, port INT);
+const DIMENSION: &str = "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT) WITH (on_conflict = 'replace'); CREATE TABLE moves (id INT, port INT);
     CREATE MATERIALIZED VIEW named AS SELECT m.id, p.name FROM moves m JOIN ports p ON p.id = m.port;
     CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM moves m JOIN ports p ON p.id = m.port WHERE p.name <> ''";
 
@@ -293,7 +293,7 @@ async fn an_edit_that_replays_a_million_facts_stops_no_view() {
     // The window makes it a star join. The notes alone take more than the worker's memory when they are replayed.
     scene
         .run(
-            "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT); CREATE TABLE moves (at INT, port INT, note TEXT);
+            "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT) WITH (on_conflict = 'replace'); CREATE TABLE moves (at INT, port INT, note TEXT);
              CREATE TABLE clock (id INT PRIMARY KEY, at INT);
              CREATE MATERIALIZED VIEW noted AS SELECT name, count(*), max(length(md5(note))) FROM moves
              JOIN ports ON ports.id = port WHERE moves.at > (SELECT at FROM clock) GROUP BY name",
@@ -632,7 +632,7 @@ async fn a_drop_takes_effect_while_an_older_epoch_is_stuck() {
 #[tokio::test]
 async fn a_full_table_holds_up_no_other_and_takes_deletes() {
     let mut scene = Scene::new(1, "32MiB", "1h").await;
-    scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT)").await;
+    scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT) WITH (on_conflict = 'replace')").await;
     scene.fill("k").await;
     assert_eq!(scene.stops().await, [""; 0]);
     for part in 0..4 {

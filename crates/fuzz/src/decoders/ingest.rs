@@ -78,6 +78,7 @@ impl Sample {
                 expiry: None,
                 history: None,
                 timestamp_unit: TimestampUnit::ALL.get(rng.random_range(0..8)).copied(),
+                replaces_rows: false,
                 constraints: Default::default(),
                 alterations: Default::default(),
             },

@@ -17,7 +17,8 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
         let (positions, live): (Vec<_>, Vec<_>) = table.live_columns().map(|(at, column)| (at, column.clone())).unzip();
         let among_live = |at: &usize| positions.partition_point(|position| position < at);
         let key = table.key.as_ref().map(|key| key.iter().map(among_live).collect::<Vec<_>>());
-        json!({"name": table.name, "columns": columns(&live), "key": key})
+        let on_conflict = key.as_ref().map(|_| if table.replaces_rows { "replace" } else { "error" });
+        json!({"name": table.name, "columns": columns(&live), "key": key, "on_conflict": on_conflict})
     };
     let tables: Value = catalog.tables.values().map(table).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();

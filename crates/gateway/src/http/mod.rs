@@ -103,7 +103,9 @@ async fn drain(State(gateway): State<Gateway>, name: Result<Path<String>, PathRe
 
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
-        let mut error = json!({"code": self.code, "message": self.message, "hint": self.hint});
+        let detail = self.violation.and_then(|it| it.detail);
+        let message = detail.iter().fold(self.message, |message, detail| format!("{message}: {detail}"));
+        let mut error = json!({"code": self.code, "message": message, "hint": self.hint});
         let (status, header) = match self.kind {
             Kind::Invalid => (StatusCode::BAD_REQUEST, None),
             Kind::Unauthorized => (StatusCode::UNAUTHORIZED, Some((WWW_AUTHENTICATE, "Bearer"))),

@@ -52,17 +52,16 @@ impl Session {
         let Some(Relation::Table(new)) = after.catalog().find(&table.name) else {
             unreachable!("it has been replaced")
         };
-        self.transaction.stale.follow(old, new);
         super::time_uses::follow(&mut self.transaction.timed, old, new);
         let write = Write {
             table: new,
             operation: Operation::Insert,
             plan: leaf(Op::Values(Vec::new())),
             repeated_keys: RepeatedKeys::ByOrder(Vec::new()),
+            is_plain_insert: false,
             omitted: Vec::new(),
             random: Vec::new(),
             stamped: Vec::new(),
-            defaulted: Vec::new(),
             now: Default::default(),
         };
         self.write_later(running, &after, write, Some(batches)).await.map(drop).map_err(|error| match error.sqlstate {

@@ -34,6 +34,8 @@ pub(super) enum Expected {
     /// The write does not depend on it.
     Anything,
     Absent,
+    /// The same for the key of a plain `INSERT`, whose row would be a duplicate.
+    New,
     /// The row with this hash.
     Row(u64),
     /// The workers had let go of the epoch that was read, so any write to the key since then is a conflict.
@@ -55,6 +57,7 @@ impl<'a> Record<'a> {
             Expected::Absent => (1, 0),
             Expected::Row(digest) => (2, digest),
             Expected::Unknown => (3, 0),
+            Expected::New => (4, 0),
         };
         varint::put(log, tag << 1 | u64::from(self.is_delete));
         varint::put(log, digest);
@@ -65,8 +68,8 @@ impl<'a> Record<'a> {
     /// `None` at the end of the log.
     fn take(log: &mut &'a [u8]) -> Option<Record<'a>> {
         let (head, digest) = (varint::take(log)?, varint::take(log)?);
-        let expected =
-            [Expected::Anything, Expected::Absent, Expected::Row(digest), Expected::Unknown][head as usize >> 1];
+        let expected = [Expected::Anything, Expected::Absent, Expected::Row(digest), Expected::Unknown, Expected::New]
+            [head as usize >> 1];
         Some(Record {
             is_delete: head & 1 == 1,
             expected,
@@ -134,11 +137,6 @@ impl TableWrites {
 
     pub fn has(&self, key: &[u8]) -> bool {
         self.position(key).is_some()
-    }
-
-    /// Whether the transaction has written the key, and has not deleted it since.
-    pub fn has_row(&self, key: &[u8]) -> bool {
-        self.get(key).is_some_and(|record| !record.is_delete)
     }
 
     /// Whether the transaction has written the key, and already depends on its stored row.

@@ -3,7 +3,8 @@
 //!
 //! The coordinator refuses the batch if one of its keys may have been written since the transaction read it. It knows keys
 //! only by hashes, and not at all for a large batch or after a change of leader. So a refusal is checked against the rows
-//! themselves. If they are as the transaction saw them, the batch is offered again under locks. Otherwise it is 40001.
+//! themselves. If they are as the transaction saw them, the batch is offered again under locks. Otherwise it is 40001,
+//! or 23505 if all that others have done is to take a key that it inserts.
 //! Under `REPEATABLE READ` equal rows are not enough, since another transaction may have written one without changing it.
 //!
 //! A transaction that copies rows and then drops or truncates their table depends on all of that table's keys. A write by
@@ -19,16 +20,18 @@ use freshet_plan::{Catalog, Relation, Table};
 use freshet_protocol::gateway::{Batch, Keys, Read, RunnerId, Verdict, WrittenKeys};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp};
-use freshet_sql::{Control, Statement};
+use freshet_scalar::Zone;
+use freshet_sql::{Control, Settings, Statement};
 use freshet_uplink::{UnstoredWrite, Upload};
 use tokio::time::{Instant, sleep};
 
-use super::buffer::{Expected, TableWrites};
+use super::buffer::{Expected, Record, TableWrites};
 use super::locks::LockGuard;
 use super::schema::{Schema, Scope};
 use super::select::patiently;
 use super::stored::{KeySet, types_of};
 use super::transaction::check_unaltered;
+use super::unique::duplicate;
 use super::write::{CONFLICT_TIME_MAX, WRITE_BYTES_MAX};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
@@ -52,6 +55,8 @@ pub(super) struct Commit {
     /// When the first of those rows expires.
     expires: Option<Timestamp>,
     snapshot: Option<Epoch>,
+    /// The session's, in which an error shows a key.
+    zone: Zone,
     first_conflict: Option<Instant>,
     lock: Option<LockGuard>,
     /// Whether the batch is with the coordinator, and has no verdict yet.
@@ -122,7 +127,7 @@ impl Session {
                 own.as_ref().map_or(Ok(Vec::new()), |schema| Discarded::among(transaction.sources, schema))?;
             let ddl = transaction.ddl.zip(own.as_ref());
             let ddl = ddl.map(|(ddl, schema)| (ddl.statements().cloned().collect(), Scope::of(&ddl, schema).into()));
-            self.apply(running, ddl, parts, discarded, settings.snapshot()).await?;
+            self.apply(running, ddl, parts, discarded, &settings).await?;
         }
         settings.apply(&Control::Commit)?;
         self.settings = settings;
@@ -135,7 +140,7 @@ impl Session {
         ddl: Option<(Arc<[Statement]>, Arc<Scope>)>,
         mut parts: Vec<Part>,
         discarded: Vec<Discarded>,
-        snapshot: Option<Epoch>,
+        settings: &Settings,
     ) -> Result<()> {
         if parts.is_empty() && discarded.is_empty() {
             let Some((ddl, scope)) = ddl else { return Ok(()) };
@@ -155,7 +160,8 @@ impl Session {
             runner: rand::random(),
             read: parts.iter().filter_map(|part| part.writes.read).chain(discarded.iter().map(|it| it.read)).min(),
             expires: parts.iter().filter_map(|part| part.writes.expires).min(),
-            snapshot,
+            snapshot: settings.snapshot(),
+            zone: settings.time_zone(),
             parts,
             discarded,
             upload,
@@ -343,15 +349,10 @@ impl Commit {
                     .hint("Nothing was applied. Run the transaction again once the table's writers have paused."));
             }
         }
-        let mut expires = None;
+        let (mut expires, mut taken) = (None, None);
         for Part { id, table, writes, .. } in self.parts.iter().filter(|part| part.writes.read.is_some()) {
-            let own = writes.clone();
-            let list = move || {
-                let checked = own.outcome().filter(|record| record.expected != Expected::Anything);
-                Ok(Arc::new(checked.map(|record| record.key.into()).collect::<KeySet>()))
-            };
-            let keys = self.running.compute(list).await?;
             if let Some(snapshot) = self.snapshot {
+                let keys = checked_keys(&self.running, writes, |it| it.expected != Expected::New).await?;
                 for hashes in Vec::from_iter(keys.iter().map(|key| hash_key(key))).chunks(STATEMENT_KEYS_MAX) {
                     if uplink.last_rival_write(*id, hashes.to_vec()).await.map_err(unanswered)? > snapshot {
                         return Err(conflict(&format!(
@@ -361,26 +362,69 @@ impl Commit {
                     }
                 }
             }
-            let stored = match self.running.stored(&writes.version, (*id, keys), &[], (least, None)).await {
-                Err(error) if error.kind == crate::Kind::NotFound => return Err(altered(&table.name)),
-                stored => stored?,
-            };
-            expires = expires.into_iter().chain(stored.expires).min();
-            let own = writes.clone();
-            let compare = move || {
-                let found = |key| stored.digests.get(key).map_or(Expected::Absent, |digest| Expected::Row(*digest));
-                Ok(own.outcome().all(|it| it.expected == Expected::Anything || it.expected == found(it.key)))
-            };
-            if !self.running.compute(compare).await? {
-                return Err(conflict(&format!(
-                    "others have changed a row of \"{}\" that it changes, or the row has expired",
-                    table.name
-                )));
-            }
+            let compared = compare_stored(&self.running, (*id, writes), |_| true, least).await?;
+            expires = expires.into_iter().chain(compared.expires).min();
+            taken = taken.or(compared.taken.map(|row| (*id, writes, row)));
+        }
+        // Any other conflict goes first, since the key may have been computed from the rows that have changed.
+        if let Some((id, writes, row)) = taken {
+            return Err(duplicate((&writes.version.catalog, id), &row, self.running.grant(), &self.zone));
         }
         (self.read, self.expires) = (Some(least), expires);
         Ok(())
     }
+}
+
+/// The keys of the `chosen` records, as far as the transaction depends on their stored rows.
+async fn checked_keys(
+    running: &Running,
+    writes: &Arc<TableWrites>,
+    chosen: fn(&Record) -> bool,
+) -> Result<Arc<KeySet>> {
+    let own = writes.clone();
+    let list = move || {
+        let checked = own.outcome().filter(|record| record.expected != Expected::Anything && chosen(record));
+        Ok(Arc::new(checked.map(|record| record.key.into()).collect()))
+    };
+    running.compute(list).await
+}
+
+pub(super) struct Compared {
+    /// When the first of the stored rows expires.
+    expires: Option<Timestamp>,
+    /// The first of the transaction's new rows whose key others have taken.
+    taken: Option<freshet_rows::Batch>,
+}
+
+/// Compares the stored rows of the `chosen` records' keys, at an epoch from `least` on, with what was expected of them.
+/// It fails for any difference but a new key that has been taken.
+pub(super) async fn compare_stored(
+    running: &Running,
+    (id, writes): (TableId, &Arc<TableWrites>),
+    chosen: fn(&Record) -> bool,
+    least: Epoch,
+) -> Result<Compared> {
+    let (keys, name) = (checked_keys(running, writes, chosen).await?, &writes.version.catalog.tables[&id].name);
+    let stored = match running.stored(&writes.version, (id, keys), &[], (least, None)).await {
+        Err(error) if error.kind == crate::Kind::NotFound => return Err(altered(name)),
+        stored => stored?,
+    };
+    let (own, why) =
+        (writes.clone(), format!("others have changed a row of \"{name}\" that it changes, or the row has expired"));
+    let compare = move || {
+        let mut taken = None;
+        for record in own.outcome().filter(chosen) {
+            match (record.expected, stored.digests.get(record.key)) {
+                (Expected::Anything, _) | (Expected::Absent | Expected::New, None) => {}
+                (Expected::Row(expected), Some(found)) if expected == *found => {}
+                (Expected::New, Some(_)) if !record.is_delete => _ = taken.get_or_insert(record.key),
+                _ => return Err(conflict(&why)),
+            }
+        }
+        let types = types_of(&own.version.catalog.tables[&id]);
+        Ok(Compared { expires: stored.expires, taken: own.rows_of(taken.into_iter(), &types).next() })
+    };
+    running.compute(compare).await
 }
 
 pub(super) fn altered(table: &str) -> Error {

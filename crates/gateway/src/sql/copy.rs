@@ -12,6 +12,7 @@ use super::Session;
 use super::rights::refuse_blind_insert;
 use super::schema::Schema;
 use super::stored::types_of;
+use super::unique::Spares;
 use crate::ingest::{check_target, table_changed};
 use crate::{Admission, Destination, Error, Kind, Result};
 
@@ -26,7 +27,7 @@ pub struct CopyIn {
 }
 
 enum Way {
-    /// Rows that are alone in their transaction, and replace others unseen, are ingested as they are decoded.
+    /// Rows that are alone in their transaction, and need no look at the stored ones, are ingested as they are decoded.
     Direct(Box<Admission>),
     /// Any others are decoded first, and are then written like those of an `INSERT`.
     Collected(Room),
@@ -71,26 +72,30 @@ impl Session {
         drop(running);
         let omitted = table
             .live_columns()
-            .filter(|(at, column)| table.key.is_some() && !columns.contains(column) && !table.is_generated(*at));
+            .filter(|(at, column)| table.replaces_rows && !columns.contains(column) && !table.is_generated(*at));
         let write = Write {
             table: id,
             operation,
             plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: types_of(table) },
             repeated_keys: RepeatedKeys::LastWins,
+            is_plain_insert: table.key.is_some(),
             omitted: omitted.map(|(at, _)| at).collect(),
             random: Vec::new(),
             stamped: table.stamped_key_columns().filter(|at| !columns.contains(&table.columns[*at])).collect(),
-            defaulted: (0..table.columns.len()).filter(|at| !columns.contains(&table.columns[*at])).collect(),
             now,
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;
-        let reads_rows = !write.omitted.is_empty()
+        let reads_rows = Spares::of(table, &write) == Spares::AllRows
+            || !write.omitted.is_empty()
             || self.settings.snapshot().is_some()
             || self.may_meet_hidden_rows(&schema, &write)?;
         let way = if self.is_alone() && !reads_rows {
             let destination = Destination { table: name.into(), operation, sequence: None };
             let admission = self.gateway.admit(destination, &self.grant, &self.client, 0).await?;
-            if admission.table().1.columns != table.columns {
+            let admitted = admission.table().1;
+            if (&admitted.columns, admitted.replaces_rows) != (&table.columns, table.replaces_rows)
+                || admitted.key != table.key
+            {
                 return Err(table_changed(name));
             }
             Way::Direct(admission.into())

@@ -32,7 +32,7 @@ impl Session {
             return error;
         }
         let message = format!("{error}; the statements before it took effect");
-        let partly = Error::new(Kind::PartlyApplied, error.code, message);
+        let partly = Error { violation: error.violation, ..Error::new(Kind::PartlyApplied, error.code, message) };
         match error.kind {
             Kind::Unavailable | Kind::Internal => Error { kind: error.kind, sqlstate: error.sqlstate, ..partly }.hint(
                 "What took effect is not undone, and this statement may take effect too. Look before you try again.",

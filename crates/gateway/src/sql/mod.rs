@@ -31,7 +31,6 @@ mod script;
 mod select;
 mod sieve;
 mod snapshot;
-mod stamped;
 mod stored;
 mod swap;
 pub(crate) mod teams;
@@ -39,6 +38,7 @@ mod threads;
 mod time_uses;
 mod timed;
 mod transaction;
+mod unique;
 mod visible;
 mod write;
 
@@ -394,7 +394,6 @@ impl Session {
                     self.sync().await?;
                 }
                 self.note_footprint(running, schema, &select.plan, own_time.filter(|_| reads_own_time));
-                self.note_shown(&select.plan).await?;
                 let by_claims =
                     if reads_claims { select::stored_sources(&select.plan, version) } else { Default::default() };
                 let rows = match tag {
@@ -450,7 +449,6 @@ fn in_session<T>(
     let evaluate =
         |plan: &Plan| Ok(OneShot::new(plan, Timestamp(0)).finish()?.iter().flat_map(Batch::to_values).collect());
     let environment = Environment {
-        defaulted: Default::default(),
         settings: settings.into(),
         may_read: &|name| grant.may_read(name).is_ok(),
         may_write: &|name| grant.may_ingest(name).is_ok(),

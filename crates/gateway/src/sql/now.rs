@@ -14,23 +14,17 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
-use arrow::array::BooleanArray;
-use arrow::compute::kernels::zip::zip;
 use freshet_delivery::Route;
-use freshet_formats::{Violation, default_values};
-use freshet_plan::{Catalog, Formula, Plan, Relation, Table};
+use freshet_plan::{Catalog, Formula, Plan, Relation};
 use freshet_protocol::{Epoch, Timestamp};
-use freshet_rows::{Batch, value_at};
 use freshet_sql::Command;
 
-use super::buffer::TableWrites;
 use super::schema::Schema;
 use super::select::{patiently, stored_sources};
 use super::snapshot::follows_clock;
 use super::time_uses::{Columns, Flow, Uses};
 use super::write::relations_read;
 use super::{Running, Session};
-use crate::ingest::encode_keys;
 use crate::rest::{changes_with_time, reads_now};
 use crate::{Error, Gateway, Result};
 
@@ -112,7 +106,7 @@ impl Session {
 
 /// Whether the plan's values may tell this `now()` from others near it.
 fn tells_moment(plan: &Plan, now: Timestamp) -> bool {
-    let times = Flow::around(now, now);
+    let times = Flow::around(now);
     reads_now(plan) && Uses::of(plan, &times, &Columns::new()).columns.iter().any(Flow::moves)
 }
 
@@ -122,23 +116,4 @@ pub(super) fn has_view_over_now(catalog: &Catalog, relations: impl IntoIterator<
         matches!(relation, Relation::View(id)
             if catalog.views.get(&id).and_then(|it| it.materialized.as_ref()).is_some_and(|it| reads_now(&it.plan)))
     })
-}
-
-/// Where a default of the time has given a new row the key of one of the transaction's `own`, it gets a `later` time instead.
-/// PostgreSQL would refuse that row, and here it would replace the other. `stamped` is [`freshet_sql::Write::stamped`].
-pub(super) fn restamp(
-    table: &Table,
-    (stamped, own): (&[usize], &TableWrites),
-    (now, later): (Timestamp, Timestamp),
-    batch: &mut Batch,
-) -> Result<(), Violation> {
-    let (keys, rows) = (encode_keys(table, &batch.columns), batch.len());
-    for &column in stamped {
-        let (given, default) = (&batch.columns[column], value_at(&default_values(table, column, 1, now)?, 0));
-        let collides = |row| own.has_row(keys.get(row)) && value_at(given, row) == default;
-        let collisions = BooleanArray::from(Vec::from_iter((0..rows).map(collides)));
-        batch.columns[column] = zip(&collisions, &default_values(table, column, rows, later)?, given)
-            .expect("a default has its column's type");
-    }
-    Ok(())
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::Array;
 use freshet_delivery::Version;
-use freshet_plan::{Expr, Function, Op, Plan, Table, Type, Value};
+use freshet_plan::{Comparison, Expr, Function, Op, Plan, Table, Type, Value};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::lookup::is_comparable;
@@ -49,6 +49,12 @@ pub(super) struct Stored {
     pub expires: Option<Timestamp>,
     /// The epochs that were read. Each lookup may have had another.
     pub epochs: RangeInclusive<Epoch>,
+}
+
+impl Stored {
+    pub fn nothing(epoch: Epoch) -> Stored {
+        Stored { digests: HashMap::new(), filled: None, expires: None, epochs: epoch..=epoch }
+    }
 }
 
 impl Running {
@@ -105,6 +111,7 @@ fn queries(id: TableId, table: &Table, keys: &KeySet) -> Vec<Select> {
     let (types, key) = (types_of(table), table.key.as_deref().unwrap_or_default());
     let key_types: Vec<_> = key.iter().map(|at| types[*at]).collect();
     let all = Plan { op: Op::Table(id), inputs: Vec::new(), types: types.clone() };
+    let filtered = |condition| Plan { op: Op::Filter(condition), inputs: vec![all.clone()], types: types.clone() };
     let select = |plan| Select { plan, columns: table.columns.clone(), order: Vec::new() };
     let codec = Codec::keys(&key_types);
     // A lookup has a list of values for each column of the key, and asks for every combination of them.
@@ -117,7 +124,8 @@ fn queries(id: TableId, table: &Table, keys: &KeySet) -> Vec<Select> {
         };
         if lookups.last().is_none_or(|lists| combinations(lists) > KEYS_PER_LOOKUP) {
             if lookups.len() == LOOKUPS_MAX || !key_types.iter().all(|ty| is_comparable(*ty)) {
-                return vec![select(all)];
+                let within = Expr::all(ranges(table, keys));
+                return vec![select(within.map_or(all.clone(), filtered))];
             }
             lookups.push(vec![BTreeSet::new(); key.len()]);
         }
@@ -132,9 +140,44 @@ fn queries(id: TableId, table: &Table, keys: &KeySet) -> Vec<Select> {
     };
     let query = |lists: Vec<_>| {
         let condition = Expr::all(key.iter().zip(lists).map(is_listed).collect()).expect("a key has a column");
-        select(Plan { op: Op::Filter(condition), inputs: vec![all.clone()], types: types.clone() })
+        select(filtered(condition))
     };
     lookups.into_iter().map(query).collect()
+}
+
+/// Conditions that the rows of all these keys meet. The workers test them, so a scan for keys that continue a sequence, or
+/// that belong to one day or one tenant, sends no other rows.
+fn ranges(table: &Table, keys: &KeySet) -> Vec<Expr> {
+    let columns = Vec::from_iter(table.key.iter().flatten().map(|at| (*at, table.columns[*at].ty)));
+    let codec = Codec::keys(&Vec::from_iter(columns.iter().map(|(_, ty)| *ty)));
+    let mut bounds: Vec<Option<[&[u8]; 2]>> = vec![None; columns.len()];
+    for mut rest in keys.iter().map(|key| &key[..]) {
+        for (field, bounds) in codec.fields().iter().zip(&mut bounds) {
+            let value = rest.split_off(..field.len(rest)).expect("a key has all its fields");
+            *bounds = Some(bounds.map_or([value; 2], |[least, most]| [least.min(value), most.max(value)]));
+        }
+    }
+    let sorts_as_bytes = |ty| {
+        matches!(
+            ty,
+            Type::Int2
+                | Type::Int4
+                | Type::Int8
+                | Type::Text
+                | Type::Uuid
+                | Type::Date
+                | Type::Timestamp
+                | Type::TimestampTz
+        )
+    };
+    let mut conditions = Vec::new();
+    for ((at, ty), bounds) in columns.into_iter().zip(bounds).filter(|((_, ty), _)| sorts_as_bytes(*ty)) {
+        for (bound, comparison) in bounds.into_iter().flatten().zip([Comparison::GtEq, Comparison::LtEq]) {
+            let bound = Expr::literal(Codec::keys(&[ty]).values(bound).remove(0), ty);
+            conditions.push(Expr::call(Function::Compare(comparison), vec![Expr::column(at, ty), bound], Type::Bool));
+        }
+    }
+    conditions
 }
 
 /// The error for a write that leaves out a column in which a row of one of its keys has a value.

@@ -9,7 +9,7 @@ use freshet_scalar::{can_run_away, constant};
 use crate::rest::reads_now;
 
 /// In microseconds. Today every zone's offset is a multiple of it.
-pub(super) const QUARTER: i64 = 15 * 60 * 1_000_000;
+const QUARTER: i64 = 15 * 60 * 1_000_000;
 
 /// Whether a value depends on which of several times `now()` is.
 #[derive(Clone, PartialEq)]
@@ -21,11 +21,16 @@ pub(super) enum Flow {
 }
 
 impl Flow {
-    /// `now()` as this time, as the `other`, and as either end of its quarter of an hour. So only a value that is rounded to
-    /// at least that much, and is therefore meant to be shared, can stay the same.
-    pub fn around(now: Timestamp, other: Timestamp) -> Flow {
+    /// `now()` as this time, and as either end of its quarter of an hour. So only a value that is rounded to at least that
+    /// much, and is therefore meant to be shared, can stay the same.
+    pub fn around(now: Timestamp) -> Flow {
         let start = now.0 - now.0.rem_euclid(QUARTER);
-        Flow::Differs([now.0, other.0, start, start + QUARTER - 1].map(Value::Int).into())
+        Flow::Differs([now.0, start, start + QUARTER - 1].map(Value::Int).into())
+    }
+
+    /// `now()` as two times that any rounding makes equal.
+    pub fn microsecond_apart() -> Flow {
+        Flow::Differs([1, 2].map(Value::Int).into())
     }
 
     pub fn moves(&self) -> bool {
@@ -105,6 +110,12 @@ impl Uses {
                     Flow::any(aggregate.calls.get(at - aggregate.group.len()).iter().flat_map(|it| &it.arg).map(flow))
                 }
             },
+            Op::Union
+                if let [first, others @ ..] = &inputs[..]
+                    && others.iter().all(|it| it.columns[at] == first.columns[at]) =>
+            {
+                first.columns[at].clone()
+            }
             Op::Union => Flow::any(inputs.iter().map(|input| input.columns[at].clone())),
             _ => given.get(at).cloned().unwrap_or_else(|| Flow::any(exprs.iter().map(flow))),
         };

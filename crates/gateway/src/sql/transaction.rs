@@ -16,12 +16,12 @@ use freshet_rows::{Batch, Codec};
 use freshet_sql::{Control, Statement, Write};
 
 use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites, unexpired};
-use super::commit::{altered, conflict};
+use super::commit::{altered, compare_stored, conflict};
 use super::schema::{Ddl, Schema};
 use super::select::sources;
-use super::stamped::Stale;
 use super::stored::{KeySet, Stored, keys_of, types_of, would_erase};
 use super::timed::ChosenBy;
+use super::unique::{Found, Spares, has_stamped_keys};
 use super::write::{reads_its_target, relations_read, tables_behind};
 use super::{Outcome, Running, Session};
 use crate::ingest::{check_target, encode_keys};
@@ -43,7 +43,6 @@ pub(super) struct Transaction {
     pub copied: BTreeMap<TableId, ChosenBy>,
     /// The columns in which it has stored something of `now()`.
     pub timed: super::time_uses::Columns,
-    pub stale: Stale,
     /// The epoch that its queries are to read, while that has the newest catalog and the workers keep it.
     pub pinned: Option<freshet_protocol::gateway::Sealed>,
     /// After an error within `BEGIN`, it can only be rolled back.
@@ -121,6 +120,8 @@ struct Expectations {
     keys: Arc<KeySet>,
     /// It is of a later epoch if that one could no longer be read.
     stored: Stored,
+    /// For a key that has no row.
+    absent: Expected,
     is_exact: bool,
 }
 
@@ -130,7 +131,7 @@ impl Expectations {
             _ if !self.keys.contains(key) => Expected::Anything,
             _ if !self.is_exact => Expected::Unknown,
             Some(digest) => Expected::Row(*digest),
-            None => Expected::Absent,
+            None => self.absent,
         }
     }
 }
@@ -294,12 +295,15 @@ impl Session {
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(0);
         }
-        let stamped = self.stamped_keys(running, table, (&write, &rows.batches)).await?;
-        self.check_stale_keys(running, table, (&write, &rows.batches), stamped.as_ref()).await?;
-        let stamped = stamped.filter(|_| schema.stored.catalog.tables.contains_key(&id));
-        let expectations = match table.key {
-            Some(_) => self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?,
-            None => None,
+        let expectations = match Spares::of(table, &write) {
+            _ if table.key.is_none() => None,
+            Spares::AllRows => self.expect_new_keys(running, schema, &write, &rows.batches).await?,
+            spares => {
+                if spares == Spares::OwnRows {
+                    self.new_keys(running, schema, (id, &rows.batches), spares).await?;
+                }
+                self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?
+            }
         };
 
         // From here on a failure leaves some of the rows behind, for the rollback that must follow it.
@@ -310,20 +314,16 @@ impl Session {
         let (held, mut count) = (self.transaction.bytes(), 0);
         let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
         let held_elsewhere = held - writes.bytes();
-        let read = [writes.read, expectations.as_ref().map(|it| it.epoch), stamped.as_ref().map(|it| it.absent_at)];
-        writes.read = read.into_iter().flatten().min();
-        writes.expires = writes.expires.into_iter().chain(expectations.as_ref().and_then(|it| it.stored.expires)).min();
+        writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
+        let expires = expectations.as_ref().and_then(|it| it.stored.expires);
+        writes.expires = writes.expires.into_iter().chain(expires).min();
         let codec = Codec::rows(&types_of(table));
         for batch in rows.into_batches() {
             let keys = table.key.as_ref().map(|_| encode_keys(table, &batch.columns));
             let rows = codec.encode(&batch.columns, batch.len());
             for (at, row) in rows.iter().enumerate() {
                 let key = keys.as_ref().map_or(&[][..], |keys| keys.get(at));
-                let expected = match &expectations {
-                    _ if stamped.as_ref().is_some_and(|it| it.keys.contains(key)) => Expected::Absent,
-                    Some(expectations) => expectations.of(key),
-                    None => Expected::Anything,
-                };
+                let expected = expectations.as_ref().map_or(Expected::Anything, |it| it.of(key));
                 writes.push(Record { is_delete: write.operation == Operation::Delete, expected, key, row });
             }
             count += rows.len() as u64;
@@ -398,6 +398,39 @@ impl Session {
         Ok(())
     }
 
+    /// Fails if one of these rows' keys is taken. As in PostgreSQL, that goes by the newest rows even under a snapshot.
+    async fn expect_new_keys(
+        &mut self,
+        running: &Running,
+        schema: &Schema,
+        write: &Write,
+        batches: &[Batch],
+    ) -> Result<Option<Expectations>> {
+        let id = write.table;
+        let keys = self.new_keys(running, schema, (id, batches), Spares::AllRows).await?;
+        if keys.is_empty() || !schema.stored.catalog.tables.contains_key(&id) {
+            return Ok(None);
+        }
+        self.sync().await?;
+        let at = self.readable_from(self.min_epoch);
+        // Transactions may have one `now()`, and the next attempt has another.
+        let is_stamped = has_stamped_keys(&schema.catalog().tables[&id], write);
+        let absent = if is_stamped { Expected::Absent } else { Expected::New };
+        match self.look_for(running, schema, (id, batches, keys.clone()), at).await? {
+            Found::Nothing(epoch) => {
+                Ok(Some(Expectations { epoch, keys, stored: Stored::nothing(epoch), absent, is_exact: true }))
+            }
+            Found::Duplicate(_) if is_stamped => Err(conflict("another write has had the same now() in the same key")),
+            Found::Duplicate(error) => {
+                // The key may come from a counter that others have moved since, for whose lock PostgreSQL would have waited.
+                for (id, writes) in self.transaction.tables.iter().filter(|(_, writes)| writes.read.is_some()) {
+                    compare_stored(running, (*id, writes), |it| it.expected != Expected::New, at).await?;
+                }
+                Err(error)
+            }
+        }
+    }
+
     /// Reads the stored rows that a write to a keyed table depends on, if it depends on any. Its rows were computed at
     /// `epoch`. It fails if the write would erase a value, or replace a hidden row.
     async fn expectations(
@@ -433,7 +466,13 @@ impl Session {
             return Err(would_erase(table, column));
         }
         let is_exact = read.is_none_or(|epoch| stored.epochs == (epoch..=epoch));
-        Ok(Some(Expectations { epoch: read.unwrap_or(*stored.epochs.start()), keys, stored, is_exact }))
+        Ok(Some(Expectations {
+            epoch: read.unwrap_or(*stored.epochs.start()),
+            keys,
+            stored,
+            absent: Expected::Absent,
+            is_exact,
+        }))
     }
 }
 

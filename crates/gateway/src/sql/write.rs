@@ -4,8 +4,9 @@
 //! the table that it writes, the coordinator refuses the batch when somebody has written one of its keys in between. The
 //! statement then runs again under a lock on those keys, and if need be under a lock on the whole table.
 //!
-//! An `INSERT` that leaves columns out reads the rows of its keys, to see that it erases no value. The coordinator's check
-//! covers that read too, so it need not be of the newest epoch unless it finds a value. See [`super::replaced`].
+//! An `INSERT` reads the rows of its keys, to see that they are [new](super::unique), or that it [erases no
+//! value](super::replaced). The coordinator's check covers that read too, so it need not be of the newest epoch unless it
+//! finds something.
 
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
@@ -24,14 +25,13 @@ use freshet_sql::{RepeatedKeys, Select, Write};
 use tokio::time::Instant;
 
 use super::locks::LockGuard;
-use super::now::restamp;
 use super::schema::Schema;
 use super::select::sources;
-use super::stamped::Stamped;
 use super::stored::{duplicate_key, keys_of, would_erase};
+use super::unique::{Found, Spares};
 use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
-use crate::ingest::{summarize_keys, table_changed};
+use crate::ingest::{STATEMENT_KEYS_MAX, summarize_keys, table_changed};
 use crate::{Acknowledgement, Admission, Destination, Error, Kind, Result};
 
 /// As for a batch that is sent as such.
@@ -72,7 +72,8 @@ impl Session {
         let version = &schema.stored;
         let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
         let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
-        let may_meet_hidden_rows = self.may_meet_hidden_rows(schema, &write)?;
+        let has_new_keys = Spares::of(table, &write) == Spares::AllRows;
+        let may_meet_hidden_rows = !has_new_keys && self.may_meet_hidden_rows(schema, &write)?;
         let (mut needs_newest, mut first_conflict, mut lock) =
             (may_meet_hidden_rows || !sources(&write.plan).is_empty(), None, None::<LockGuard>);
         let snapshot = self.settings.snapshot();
@@ -88,7 +89,28 @@ impl Session {
             let rows = self.compute(running, schema, (&write, given.clone()), least).await?;
             let depends_on = if is_checked { Some(rows.epoch) } else { snapshot.filter(|_| table.key.is_some()) };
             let (mut read, mut expires) = (depends_on, None);
-            if may_meet_hidden_rows || !write.omitted.is_empty() || depends_on.is_some() && table.expiry.is_some() {
+            if has_new_keys {
+                let keys = self.new_keys(running, schema, (write.table, &rows.batches), Spares::AllRows).await?;
+                let at = match keys.len() {
+                    // Keys that come from the table are computed again if others have taken them since.
+                    _ if is_checked && snapshot.is_none() => rows.epoch,
+                    // A few keys need not wait for the session's last write, since the coordinator can tell whether it had them.
+                    ..=STATEMENT_KEYS_MAX if !needs_newest => self.readable_from(Epoch(0)),
+                    ..=STATEMENT_KEYS_MAX => self.readable_from(least),
+                    _ => least.max(gateway.uplink.cluster().sealed_epoch().unwrap_or_default()),
+                };
+                match self.look_for(running, schema, (write.table, &rows.batches, keys), at).await? {
+                    Found::Nothing(epoch) => read = Some(epoch),
+                    Found::Duplicate(error) if needs_newest => return Err(error),
+                    Found::Duplicate(_) => {
+                        needs_newest = true;
+                        continue;
+                    }
+                }
+            } else if may_meet_hidden_rows
+                || !write.omitted.is_empty()
+                || depends_on.is_some() && table.expiry.is_some()
+            {
                 let (of_table, batches) = (table.clone(), rows.batches.clone());
                 let keys = running.compute(move || Ok(keys_of(&of_table, &batches).into())).await?;
                 let stored = self.replaced_rows(running, schema, (&write, keys), (depends_on, least)).await?;
@@ -101,19 +123,6 @@ impl Session {
                     }
                     None => read = read.into_iter().chain([*stored.epochs.start()]).min(),
                 }
-            }
-            if let Some(Stamped { keys, mut absent_at }) =
-                self.stamped_keys(running, table, (&write, &rows.batches)).await?
-            {
-                if first_conflict.is_some() {
-                    let stored = running.stored(version, (write.table, keys.into()), &[], (least, None)).await?;
-                    if !stored.digests.is_empty() {
-                        return Err(duplicate_key(table, "another write has had the very same time")
-                            .hint("Nothing was applied. Run the statement again."));
-                    }
-                    absent_at = *stored.epochs.start();
-                }
-                read = read.into_iter().chain([absent_at]).min();
             }
             let slices: Vec<_> = rows.batches.into_iter().map(|batch| batch.columns).collect();
             let keys = summarize_keys(table, &slices);
@@ -130,11 +139,14 @@ impl Session {
                 outcome => return outcome,
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
-            if snapshot.is_some() || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX {
+            let is_lost = snapshot.is_some() && !has_new_keys;
+            if is_lost || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX {
                 return Err(conflict);
             }
             // The client has seen nothing of a snapshot that this statement took.
-            self.settings.forget_snapshot();
+            if snapshot.is_none() {
+                self.settings.forget_snapshot();
+            }
             needs_newest = true;
             // A conflict in spite of a lock means that the statement finds other rows each time.
             let keys = if lock.take().is_some() { Keys::Any } else { keys };
@@ -187,8 +199,7 @@ impl Session {
         let mut memory = running.claim();
         let order = if let RepeatedKeys::ByOrder(order) = &write.repeated_keys { order.clone() } else { Vec::new() };
         // Given rows have passed their checks as they were decoded, or else when they were first written.
-        let own = self.transaction.tables.get(&write.table).filter(|_| !write.stamped.is_empty()).cloned();
-        let is_complete = given.is_some() && own.is_none() || write.operation == Operation::Delete;
+        let is_complete = given.is_some() || write.operation == Operation::Delete;
         if let Some(given) = given {
             (bytes, batches) = (given.iter().map(Batch::bytes).sum(), given);
             memory.resize_patiently(bytes).await?;
@@ -217,13 +228,7 @@ impl Session {
         let mut failed_check = None;
         if !is_complete && table.constraints != Default::default() {
             let (table, random, now) = (table.clone(), write.random.clone(), write.now);
-            let (stamped, later) = (write.stamped.clone(), self.gateway.stamp().await?);
-            let complete = move || {
-                let restamp = |batch: &mut Batch| {
-                    own.iter().try_for_each(|own| restamp(&table, (&stamped, own), (now, later), batch))
-                };
-                complete(&table, (&random, now), restamp, &mut batches).map(|failed| (batches, failed))
-            };
+            let complete = move || complete(&table, (&random, now), &mut batches).map(|failed| (batches, failed));
             (batches, failed_check) = running.compute(complete).await?;
         }
         // As in PostgreSQL, a policy is heard before the constraints.
@@ -262,12 +267,7 @@ pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
 }
 
 /// Computes the `random` defaults and the generated columns of rows, and gives the error for the first that fails a check.
-fn complete(
-    table: &Table,
-    (random, now): (&[usize], Timestamp),
-    restamp: impl Fn(&mut Batch) -> Result<(), Violation>,
-    batches: &mut [Batch],
-) -> Result<Option<Error>> {
+fn complete(table: &Table, (random, now): (&[usize], Timestamp), batches: &mut [Batch]) -> Result<Option<Error>> {
     let refusal = |Violation { condition: (code, sqlstate), error }| {
         let message = format!("a new row of \"{}\" is refused: {}", table.name, RowError { row: None, ..error });
         Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }
@@ -277,7 +277,6 @@ fn complete(
         for &column in random {
             batch.columns[column] = default_values(table, column, batch.len(), now).map_err(refusal)?;
         }
-        restamp(batch).map_err(refusal)?;
         match complete_rows(table, &mut batch.columns) {
             Err(violation) if violation.error.violates_check() => _ = failed_check.get_or_insert(violation),
             outcome => outcome.map_err(refusal)?,

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use crate::cluster::{Cluster, answer, options};
 
 const ROOT: &str = "open sesame";
-const SCHEMA: &str = "CREATE TABLE t (n INT PRIMARY KEY);
+const SCHEMA: &str = "CREATE TABLE t (n INT PRIMARY KEY) WITH (on_conflict = 'replace');
     CREATE TABLE private (n INT PRIMARY KEY);
     CREATE MATERIALIZED VIEW board_1 AS SELECT n FROM t;
     CREATE MATERIALIZED VIEW hidden AS SELECT n FROM private;

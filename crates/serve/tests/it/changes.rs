@@ -265,7 +265,10 @@ async fn a_replacement_whose_view_is_stopped_changes_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn statements_that_race_with_changes_are_planned_again() {
-    let cluster = Cluster::start("CREATE TABLE t (k INT PRIMARY KEY); CREATE TABLE events (k INT)").await;
+    let cluster = Cluster::start(
+        "CREATE TABLE t (k INT PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE TABLE events (k INT)",
+    )
+    .await;
     let changes = async {
         for _ in 0..4 {
             for change in ["ALTER TABLE t ADD x INT", "TRUNCATE t, events", "ALTER TABLE t DROP x"] {

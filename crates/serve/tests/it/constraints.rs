@@ -13,7 +13,7 @@ const TABLE: &str = "CREATE TABLE loads (
     seen TIMESTAMPTZ(3) DEFAULT now(),
     tag UUID DEFAULT gen_random_uuid() UNIQUE NOT ENFORCED,
     port INT REFERENCES ports (id) NOT ENFORCED,
-    CONSTRAINT known CHECK (state IN ('new', 'done')))";
+    CONSTRAINT known CHECK (state IN ('new', 'done'))) WITH (on_conflict = 'replace')";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_way_in_computes_defaults_and_tests_checks() {

@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 use crate::cluster::Cluster;
 use crate::sessions::Scene;
 
-const ONE: &str = "CREATE TABLE one (id INT PRIMARY KEY, n INT); INSERT INTO one VALUES (1, 0)";
+const ONE: &str =
+    "CREATE TABLE one (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); INSERT INTO one VALUES (1, 0)";
 
 async fn first_message(cluster: &Cluster, gateway: usize, query: &str, after: u64) -> Value {
     let path = format!("/v1/fetch?wait_ms=60000&after={after}&query.q={}", query.replace(' ', "+"));

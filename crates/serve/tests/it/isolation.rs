@@ -3,10 +3,11 @@
 use crate::sessions::{Link, Scene};
 
 const SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ";
-const STOCK: &str = "CREATE TABLE stock (item INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 10);
+const STOCK: &str =
+    "CREATE TABLE stock (item INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); INSERT INTO stock VALUES (1, 10);
     CREATE MATERIALIZED VIEW shelf AS TABLE stock";
 const HOLDS: &str =
-    "CREATE TABLE holds (id INT PRIMARY KEY, ends TIMESTAMPTZ) WITH (ttl_expiration_expression = 'ends');
+    "CREATE TABLE holds (id INT PRIMARY KEY, ends TIMESTAMPTZ) WITH (on_conflict = 'replace', ttl_expiration_expression = 'ends');
     CREATE MATERIALIZED VIEW held AS SELECT count(*) FROM holds";
 
 async fn two_sessions(ddl: &str) -> (Scene, Link, Link) {
@@ -195,7 +196,19 @@ async fn a_new_key_takes_rows_from_before_a_check() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn default_now_overwrites_other_inserts() {
-    let (_scene, one, other) = two_sessions("CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT now(), n INT)").await;
+    let (_scene, one, other) = two_sessions(
+        "CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT statement_timestamp(), n INT) WITH (on_conflict = 'replace');
+         CREATE TABLE exact (at TIMESTAMPTZ PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace');
+         CREATE TABLE rounded (at TIMESTAMPTZ(0) PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace')",
+    )
+    .await;
+    for table in ["exact", "rounded"] {
+        let insert = format!("INSERT INTO {table} (n) VALUES (1)");
+        one.run(&format!("BEGIN; {insert}; SAVEPOINT s")).await;
+        assert_eq!(one.copy(&format!("{table} (n)"), "2\n").await, "23505");
+        one.gets(&format!("ROLLBACK TO s; {insert}"), "23505").await;
+        one.run("ROLLBACK").await;
+    }
     one.run("BEGIN").await;
     other.run("BEGIN").await;
     for _ in 0..20 {
@@ -226,10 +239,11 @@ async fn second_archiver_loses_rows() {
 /// Also `snapshot_write_overwrites_swapped_table` and `renewed_column_changes_snapshot`.
 #[tokio::test(flavor = "multi_thread")]
 async fn snapshot_write_undoes_truncate() {
-    let (_scene, one, other) = two_sessions("CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
+    let (_scene, one, other) =
+        two_sessions("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace')").await;
     for change in [
         "TRUNCATE t",
-        "ALTER TABLE t RENAME TO old; CREATE TABLE t (id INT PRIMARY KEY, n INT)",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace')",
         "ALTER TABLE t DROP n; ALTER TABLE t ADD n INT",
     ] {
         one.gets(&format!("INSERT INTO t VALUES (1, 1); COMMIT; {SNAPSHOT}; SELECT n FROM t; SAVEPOINT s"), "1").await;

@@ -8,7 +8,7 @@ use crate::sessions::Scene;
 use crate::subscribe::news;
 
 const NOTES: &str =
-    "CREATE TABLE notes (id INT PRIMARY KEY, owner TEXT); INSERT INTO notes VALUES (1, 'ann'), (2, 'bob');
+    "CREATE TABLE notes (id INT PRIMARY KEY, owner TEXT) WITH (on_conflict = 'replace'); INSERT INTO notes VALUES (1, 'ann'), (2, 'bob');
     CREATE POLICY own ON notes USING (owner = current_user)";
 
 async fn send(scene: &Scene, secret: &str, path: &str, row: &'static str) -> u16 {
@@ -25,7 +25,7 @@ enum Loss {
 
 /// Ann loses her right to the row 1 of `open.t` and `open.v`. Afterwards she neither sees it change, nor changes it.
 async fn try_every_way_after(loss: Loss) {
-    let ddl = "CREATE SCHEMA open; CREATE SCHEMA hr; CREATE TABLE open.t (id INT PRIMARY KEY, note TEXT);
+    let ddl = "CREATE SCHEMA open; CREATE SCHEMA hr; CREATE TABLE open.t (id INT PRIMARY KEY, note TEXT) WITH (on_conflict = 'replace');
         CREATE MATERIALIZED VIEW open.v AS TABLE open.t; CREATE VIEW of_view AS TABLE open.v; CREATE VIEW of_table AS TABLE open.t;
         INSERT INTO open.t VALUES (1, 'old')";
     let scene = Scene::start(ddl).await;
@@ -169,7 +169,7 @@ async fn of_two_users_who_race_for_a_key_only_one_gets_it() {
 /// Also `policy_misses_own_membership`.
 #[tokio::test(flavor = "multi_thread")]
 async fn policy_keeps_deleted_membership() {
-    let ddl = "CREATE TABLE loads (id INT PRIMARY KEY, desk INT); CREATE TABLE staff (desk INT PRIMARY KEY, name TEXT);
+    let ddl = "CREATE TABLE loads (id INT PRIMARY KEY, desk INT) WITH (on_conflict = 'replace'); CREATE TABLE staff (desk INT PRIMARY KEY, name TEXT);
         CREATE POLICY own ON loads USING (desk IN (SELECT desk FROM staff WHERE name = current_user));
         INSERT INTO loads VALUES (1, 1), (2, 2); INSERT INTO staff VALUES (1, 'ann'), (9, 'bob')";
     let scene = Scene::start(ddl).await;

@@ -31,4 +31,5 @@ mod sessions;
 mod sql;
 mod subscribe;
 mod time_zones;
+mod unique_keys;
 mod writes;

@@ -6,8 +6,8 @@ use serde_json::json;
 use crate::cluster::Cluster;
 use crate::subscribe::{follow, news};
 
-const SCHEMA: &str = "CREATE TABLE loads (id INT PRIMARY KEY, desk INT);
-    CREATE TABLE staff (name TEXT, seat INT, desk BIGINT, PRIMARY KEY (name, seat));
+const SCHEMA: &str = "CREATE TABLE loads (id INT PRIMARY KEY, desk INT) WITH (on_conflict = 'replace');
+    CREATE TABLE staff (name TEXT, seat INT, desk BIGINT, PRIMARY KEY (name, seat)) WITH (on_conflict = 'replace');
     CREATE MATERIALIZED VIEW board AS SELECT * FROM loads;
     CREATE POLICY desks ON board USING (desk IN (SELECT desk FROM staff WHERE name = current_user));
     ALTER TABLE staff ENABLE ROW LEVEL SECURITY;

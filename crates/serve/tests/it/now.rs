@@ -40,7 +40,7 @@ async fn default_now_is_after_now() {
 #[tokio::test(flavor = "multi_thread")]
 async fn default_now_deletes_unarchived_rows() {
     let scene = Scene::start(
-        "CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ); CREATE TABLE done (id INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT now());
+        "CREATE TABLE jobs (id INT PRIMARY KEY, due TIMESTAMPTZ) WITH (on_conflict = 'replace'); CREATE TABLE done (id INT PRIMARY KEY, at TIMESTAMPTZ DEFAULT now());
          CREATE MATERIALIZED VIEW due AS SELECT * FROM jobs WHERE due <= now()",
     )
     .await;
@@ -80,14 +80,13 @@ async fn a_view_over_now_is_not_behind_its_transaction_and_now_never_goes_back()
 #[tokio::test(flavor = "multi_thread")]
 async fn repeatable_read_inserts_share_a_key() {
     let scene =
-        &Scene::start("CREATE TABLE t (id INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (id, at))").await;
+        &Scene::start("CREATE TABLE t (id INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (id, at)) WITH (on_conflict = 'replace')").await;
     let insert = |begin| async move {
         let link = scene.administrator().await;
         for _ in 0..5 {
-            link.run(&format!(
-                "{begin}; INSERT INTO t VALUES (1, DEFAULT, 1); INSERT INTO t VALUES (1, DEFAULT, 2), (2, DEFAULT, 3)"
-            ))
-            .await;
+            link.run(&format!("{begin}; INSERT INTO t VALUES (1, DEFAULT, 1); SAVEPOINT s")).await;
+            link.gets("INSERT INTO t VALUES (1, DEFAULT, 2), (2, DEFAULT, 3)", "23505").await;
+            link.run("ROLLBACK TO s; INSERT INTO t VALUES (1, statement_timestamp(), 2), (2, DEFAULT, 3)").await;
             link.gets("SELECT n FROM t WHERE at = now(); COMMIT", "1 3").await;
         }
     };
@@ -97,8 +96,10 @@ async fn repeatable_read_inserts_share_a_key() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn snapshots_of_one_epoch_do_not_replace_each_others_stamped_rows() {
-    let scene =
-        Scene::start(&format!("{CLOCK}; CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT now(), n INT)")).await;
+    let scene = Scene::start(&format!(
+        "{CLOCK}; CREATE TABLE t (at TIMESTAMPTZ PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace')"
+    ))
+    .await;
     let links = join_all((0..8).map(|_| scene.administrator())).await;
     let insert = format!("{}; INSERT INTO t VALUES (DEFAULT, 1); COMMIT", BEGINS[1]);
     let mut outcomes = join_all(links.iter().map(|link| link.ask(&insert))).await;
@@ -135,7 +136,9 @@ async fn snapshot_has_an_earlier_now() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn explicit_now_in_key_replaces_rows() {
-    let scene = Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY, seen TIMESTAMPTZ)").await;
+    let scene =
+        Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY, seen TIMESTAMPTZ) WITH (on_conflict = 'replace')")
+            .await;
     let link = scene.administrator().await;
     // No day may end within a transaction.
     if link.ask("SELECT extract(hour FROM now())::int").await == "23" {
@@ -158,31 +161,20 @@ async fn explicit_now_in_key_replaces_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stale_time_is_followed_through_tables_and_the_client_and_no_other_upsert_is_refused() {
+async fn a_stale_time_replaces_no_row_by_way_of_tables_or_the_client() {
     let scene = Scene::start(
-        "CREATE TABLE a (id INT PRIMARY KEY, at TIMESTAMP(3), made TIMESTAMPTZ DEFAULT now(),
-             ms BIGINT GENERATED ALWAYS AS (extract(epoch FROM at) * 1000) STORED);
-         CREATE TABLE b (id INT PRIMARY KEY, note TEXT); CREATE TABLE t (k TEXT PRIMARY KEY);
-         INSERT INTO a (id) VALUES (1)",
+        "CREATE TABLE a (id INT PRIMARY KEY, at TIMESTAMP(3), ms BIGINT GENERATED ALWAYS AS (extract(epoch FROM at) * 1000) STORED);
+         CREATE TABLE t (k TEXT PRIMARY KEY); INSERT INTO a (id) VALUES (1)",
     )
     .await;
     let link = scene.administrator().await;
-    for (before, rows, second) in [
-        ("UPDATE a SET at = now()", "SELECT at::text FROM a", "23505"),
-        ("UPDATE a SET at = now()", "SELECT md5(ms::text) FROM a", "23505"),
-        ("UPDATE a SET at = now()", "SELECT first_value(at::text) OVER () FROM a", "23505"),
-        ("INSERT INTO a (id, at, made) VALUES (1, NULL, DEFAULT)", "SELECT made::text FROM a", "23505"),
-        ("UPDATE a SET at = now(); INSERT INTO b SELECT id, at::text FROM a", "SELECT note FROM b", "23505"),
-        ("UPDATE a SET at = now(); SELECT ms FROM a WHERE id = 1", "VALUES ('run 1799999999000')", "23505"),
-        ("SELECT now()", "VALUES ('second 86399')", "23505"),
-        ("SELECT statement_timestamp()", "VALUES ('second 86399')", ""),
-        ("SELECT id FROM a WHERE made < now()", "VALUES ('run 1799999999000')", ""),
-        ("UPDATE a SET at = now()", "VALUES ('run 1799999999000')", ""),
-        ("UPDATE a SET at = now()", "SELECT id::text FROM a", ""),
-        ("UPDATE a SET at = date_trunc('year', now())", "SELECT at::text FROM a", ""),
+    for (before, rows) in [
+        ("UPDATE a SET at = now()", "SELECT at::text FROM a"),
+        ("UPDATE a SET at = now()", "SELECT md5(ms::text) FROM a"),
+        ("SELECT now()", "VALUES ('second 86399')"),
     ] {
         link.run("ROLLBACK; BEGIN").await;
-        for outcome in ["", second] {
+        for outcome in ["", "23505"] {
             // If this fails, the insert gets 25P02.
             link.ask(before).await;
             link.gets(&format!("INSERT INTO t {rows}"), outcome).await;
@@ -256,7 +248,9 @@ async fn default_statement_timestamp_upserts_share_a_key() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_gateways_give_out_one_microsecond() {
-    let scene = Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT)").await;
+    let scene =
+        Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace')")
+            .await;
     let (one, other) = (scene.administrator().await, scene.administrator().await);
     for value in ["DEFAULT", "now()"] {
         let insert = format!("INSERT INTO t VALUES ({value}, 1)");

@@ -5,7 +5,7 @@ use serde_json::Value;
 use crate::cluster::Cluster;
 
 const TABLES: &str = "
-    CREATE TABLE big (id BIGINT PRIMARY KEY, k INT, note TEXT, x FLOAT8);
+    CREATE TABLE big (id BIGINT PRIMARY KEY, k INT, note TEXT, x FLOAT8) WITH (on_conflict = 'replace');
     CREATE TABLE pairs (a TEXT, b INT, k INT, PRIMARY KEY (a, b));
     CREATE TABLE log (k INT, n INT);
     INSERT INTO big SELECT i * 7919 % 60013 - 30000, nullif(i % 23, 0), repeat('n', i % 90) || i % 7, -(i % 3)::float8

@@ -180,7 +180,7 @@ async fn cursors_take_all_turns() {
 /// Also `transaction_tells_hidden_value_by_time`.
 #[tokio::test(flavor = "multi_thread")]
 async fn conflict_tells_hidden_key() {
-    let schema = "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT); CREATE POLICY own ON t USING (owner = current_user)";
+    let schema = "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT) WITH (on_conflict = 'replace'); CREATE POLICY own ON t USING (owner = current_user)";
     let mut cluster = Cluster::start(schema).await;
     let address = listen(&mut cluster, |options| options.token = Some(ROOT.into())).await;
     let token = Token { name: "eve".into(), subscribe: vec!["t".into()], ingest: vec!["t".into()], ..Token::default() };

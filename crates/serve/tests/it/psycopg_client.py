@@ -77,7 +77,7 @@ def mistakes():
     refused(ZeroDivisionError, copy_in, lambda: 1 / 0)
     refused(errors.NotNullViolation, db.cursor().executemany, "INSERT INTO t VALUES (%s, %s)", [(1, 1), (2, None), (3, 3)])
     assert db.execute("SELECT * FROM t").fetchall() == []
-    db.execute("CREATE TABLE wide (id INT PRIMARY KEY, name TEXT, n INT); INSERT INTO wide VALUES (1, 'Ann', 1)")
+    db.execute("CREATE TABLE wide (id INT PRIMARY KEY, name TEXT, n INT) WITH (on_conflict = 'replace'); INSERT INTO wide VALUES (1, 'Ann', 1)")
     refused(errors.UniqueViolation, copy_in, "2\t0\n1\t0\n", "COPY wide (id, n) FROM STDIN")
     copy_in("2\t0\n2\t5\n", "COPY wide (id, n) FROM STDIN")
     assert db.execute("TABLE wide ORDER BY id").fetchall() == [(1, "Ann", 1), (2, None, 5)]
@@ -86,7 +86,7 @@ def mistakes():
 def repeatable_read_is_not():
     """A transaction sees the epoch of its first query and its own writes, or else it fails."""
     db, other = connect(), connect()
-    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE log (n INT); CREATE TABLE own (n INT)")
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE TABLE log (n INT); CREATE TABLE own (n INT)")
     db.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t; INSERT INTO t VALUES (1, 1)")
     queries = ["TABLE t", "SELECT n FROM t WHERE id = 1", "TABLE total", "SELECT count(*) FROM log"]
     read = lambda: [db.execute(query).fetchall() for query in queries]

@@ -46,7 +46,10 @@ async fn read_goes_back_after_restart() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cut_off_gateway_serves_old_rows() {
-    let cluster = Cluster::start("CREATE TABLE t (n INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS TABLE t").await;
+    let cluster = Cluster::start(
+        "CREATE TABLE t (n INT PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS TABLE t",
+    )
+    .await;
     let resume = format!("/v1/fetch?views=v&wait_ms=0&after={}", cluster.sql("INSERT INTO t VALUES (1)").await);
     cluster.coordinator.abort();
     while !cluster.coordinator.is_finished() {

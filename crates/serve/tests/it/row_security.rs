@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, answer};
 
-const SCHEMA: &str = "CREATE TABLE loads (id INT PRIMARY KEY, dispatcher TEXT);
+const SCHEMA: &str = "CREATE TABLE loads (id INT PRIMARY KEY, dispatcher TEXT) WITH (on_conflict = 'replace');
     CREATE VIEW stg AS SELECT * FROM loads;
     CREATE MATERIALIZED VIEW board AS SELECT * FROM stg;
     CREATE VIEW desk AS SELECT * FROM board;

@@ -5,7 +5,8 @@ use crate::cluster::Cluster;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_script_sees_its_own_writes() {
-    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, name TEXT NOT NULL)").await;
+    let cluster =
+        Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, name TEXT NOT NULL) WITH (on_conflict = 'replace')").await;
     let script = "INSERT INTO t VALUES (1, 'old'), (2, 'b'), (3, 'b'), (4, 'gone'), (1, 'a');
         CREATE MATERIALIZED VIEW names AS SELECT name FROM t;
         DELETE FROM t WHERE name = 'gone';
@@ -81,7 +82,7 @@ async fn deep_sql_is_an_error_and_not_a_crash() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn views_over_a_retention_come_to_share_their_facts_and_keep_what_each_covers() {
-    let tables = "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT); INSERT INTO shops VALUES (1, 10);
+    let tables = "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT) WITH (on_conflict = 'replace'); INSERT INTO shops VALUES (1, 10);
         CREATE TABLE sales (shop INT, n INT) WITH (retention = '1 second')";
     let cluster = Cluster::start(tables).await;
     // The window gives even one view a kernel.

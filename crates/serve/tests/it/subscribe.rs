@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 
-const SCHEMA: &str = "CREATE TABLE t (id INT PRIMARY KEY, port INT, n INT);
+const SCHEMA: &str = "CREATE TABLE t (id INT PRIMARY KEY, port INT, n INT) WITH (on_conflict = 'replace');
     CREATE MATERIALIZED VIEW rows AS SELECT * FROM t;
     CREATE MATERIALIZED VIEW bag AS SELECT port, n FROM t;
     CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM t";
@@ -183,7 +183,7 @@ async fn one_who_resumes_from_before_a_view_was_built_gets_a_snapshot() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_comes_to_be_written_differently_is_deleted() {
-    let schema = "CREATE TABLE t (n INT, span INTERVAL PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
+    let schema = "CREATE TABLE t (n INT, span INTERVAL PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
     let cluster = Cluster::start(schema).await;
     let (mut subscription, mut held) = (Subscription::new(cluster.client(0), &["v"]), Replica::default());
     for row in ["(1, '1 month')", "(2, '30 days')"] {

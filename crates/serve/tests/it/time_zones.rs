@@ -7,7 +7,7 @@ use crate::cluster::{Cluster, answer};
 use crate::postgres::{conninfo, listen, psql};
 
 /// That instant is on the 4th in New York, and on the 5th in UTC and in Tokyo.
-const DDL: &str = "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ); INSERT INTO t VALUES (1, '2027-01-05 03:00Z')";
+const DDL: &str = "CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (1, '2027-01-05 03:00Z')";
 const HOUR: &str = "SELECT id, extract(hour FROM at)::int AS hour FROM";
 
 async fn hours(cluster: &Cluster, views: &[&str]) -> Value {

@@ -12,8 +12,8 @@ from psycopg.pq import TransactionStatus
 
 check, address = sys.argv[1:3]
 
-ACCOUNTS = """CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL); CREATE TABLE log (n INT);
-    CREATE TABLE barrier (n INT PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t;
+ACCOUNTS = """CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL) WITH (on_conflict = 'replace'); CREATE TABLE log (n INT);
+    CREATE TABLE barrier (n INT PRIMARY KEY) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t;
     INSERT INTO t VALUES (1, 100), (2, 0); INSERT INTO log VALUES (7)"""
 START = [(1, 100), (2, 0)]
 
@@ -365,8 +365,8 @@ class Model:
 
 def against_a_model(seed=1, steps=200):
     """Two connections take turns at random statements. Each outcome and each table must be as the model says."""
-    connect("""CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b INT); CREATE TABLE log (n INT);
-        CREATE TABLE barrier (n INT PRIMARY KEY);
+    connect("""CREATE TABLE t (id INT PRIMARY KEY, a INT NOT NULL, b INT) WITH (on_conflict = 'replace'); CREATE TABLE log (n INT);
+        CREATE TABLE barrier (n INT PRIMARY KEY) WITH (on_conflict = 'replace');
         CREATE MATERIALIZED VIEW counts AS SELECT (SELECT count(*) FROM t) AS t, (SELECT count(*) FROM log) AS log""")
     rng, state = random.Random(seed), ({}, [], [])
     sessions = [Model(*state), Model(*state)]

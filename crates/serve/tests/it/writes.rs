@@ -52,7 +52,7 @@ async fn write_misses_earlier_write() {
 #[tokio::test(flavor = "multi_thread")]
 async fn concurrent_writes_lost() {
     let cluster = &start(
-        "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS TABLE t; INSERT INTO t VALUES (1, 0)",
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS TABLE t; INSERT INTO t VALUES (1, 0)",
     )
     .await;
     let client = async |client: usize| {
@@ -109,7 +109,10 @@ async fn slow_update_holds_up_producers() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn slow_updates_starve_each_other() {
-    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0)").await;
+    let cluster = &start(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (0, 0)",
+    )
+    .await;
     let slow = |size: f64| {
         format!("UPDATE t SET n = n + length(btrim(repeat('a', {size:.0} + n), repeat('é', 200000) || 'a'))")
     };
@@ -380,8 +383,8 @@ async fn conflict_clause_not_obeyed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn insert_wipes_existing_row() {
     let cluster = start(
-        "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, credit INT); INSERT INTO t VALUES (1, 'Ann', 50), (2, NULL, 5);
-         CREATE TABLE pairs (a TEXT, b NUMERIC, note TEXT, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES ('7', 8.0, 'x')",
+        "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, credit INT) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (1, 'Ann', 50), (2, NULL, 5);
+         CREATE TABLE pairs (a TEXT, b NUMERIC, note TEXT, PRIMARY KEY (a, b)) WITH (on_conflict = 'replace'); INSERT INTO pairs VALUES ('7', 8.0, 'x')",
     )
     .await;
     for statement in [
@@ -413,7 +416,7 @@ async fn insert_wipes_existing_row() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_two_partial_inserts_that_race_only_one_is_applied() {
-    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, c0 INT, c1 INT)").await;
+    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, c0 INT, c1 INT) WITH (on_conflict = 'replace')").await;
     for id in 0..10 {
         let insert = async |at| run(cluster, at, &format!("INSERT INTO t (id, c{at}) VALUES ({id}, 1)")).await.0;
         let statuses = join(insert(0), insert(1)).await;
@@ -424,7 +427,7 @@ async fn of_two_partial_inserts_that_race_only_one_is_applied() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_partial_insert_does_not_tell_a_hidden_key() {
     let cluster = start(
-        "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT); INSERT INTO t VALUES (1, 'boss');
+        "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (1, 'boss');
          CREATE POLICY own ON t USING (owner = current_user)",
     )
     .await;
@@ -492,7 +495,7 @@ async fn timed_out_script_loses_moved_rows() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_sees_the_statement_that_another_gateway_has_just_answered() {
-    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, n INT)").await;
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace')").await;
     for n in 0..60 {
         let began = std::time::Instant::now();
         cluster.client(0).sql(&format!("INSERT INTO t VALUES (1, {n})")).await.unwrap();

@@ -235,7 +235,6 @@ impl Binder<'_> {
             settings: it.settings.clone(),
             evaluate: &|_| Ok(Vec::new()),
             reads_claims: Default::default(),
-            defaulted: Default::default(),
             latest_past: Default::default(),
             reads_statement_time: Default::default(),
             ..*it

@@ -53,7 +53,7 @@ pub use policy::{any_policy, bind_policy, policy_condition, policy_for_any_reade
 use query::Cte;
 use scope::Scope;
 use window::WindowUse;
-pub use write::{Replacement, updates_on_conflict};
+pub use write::{Insertion, updates_on_conflict};
 
 use crate::limits::check_depth;
 use crate::rel::{Context, Rel, Var};

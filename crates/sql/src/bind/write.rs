@@ -23,10 +23,12 @@ use crate::{Condition, Error, Result};
 /// The table to write to, a relation, and an expression over it for each of the table's columns.
 pub type Batch = (TableId, Rel, Vec<Expr>);
 
-/// How a plain `INSERT` into a keyed table replaces rows.
+/// What an `INSERT` needs beside its [`Batch`].
 #[derive(Default)]
-pub struct Replacement {
-    /// The order of its rows, unless they are constants that stay as they were listed.
+pub struct Insertion {
+    /// As [`crate::Write::is_plain_insert`].
+    pub is_plain_insert: bool,
+    /// The order in which its rows replace each other, unless they are constants that stay as they were listed.
     pub order: Option<Vec<SortKey>>,
     /// As [`crate::Write::omitted`].
     pub omitted: Vec<usize>,
@@ -42,7 +44,7 @@ pub fn updates_on_conflict(insert: &ast::Insert) -> bool {
 }
 
 impl<'a> Binder<'a> {
-    pub fn insert(&mut self, insert: &ast::Insert) -> Result<(Batch, Replacement)> {
+    pub fn insert(&mut self, insert: &ast::Insert) -> Result<(Batch, Insertion)> {
         refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;
         if insert.or.is_some() || insert.ignore || insert.replace_into || insert.overwrite {
             return Err(Error::unsupported("INSERT with OR, IGNORE, REPLACE or OVERWRITE").hint("Use ON CONFLICT."));
@@ -64,7 +66,8 @@ impl<'a> Binder<'a> {
             let fits = width == targets.len() || insert.columns.is_empty() && width < targets.len();
             Condition::SYNTAX.unless(fits, format_args!("INSERT has {width} expressions for {} columns", targets.len()))
         };
-        let (replaces, mut is_listed) = (insert.on.is_none() && table.key.is_some(), false);
+        let is_plain_insert = insert.on.is_none() && table.key.is_some();
+        let (replaces, mut is_listed) = (is_plain_insert && table.replaces_rows, false);
         let is_written_out = matches!(*source.body, SetExpr::Values(_))
             && source.with.is_none()
             && source.limit_clause.is_none()
@@ -111,7 +114,6 @@ impl<'a> Binder<'a> {
             _ => false,
         };
         let stamped = table.stamped_key_columns().filter(takes_default).collect();
-        self.note_defaults((0..table.columns.len()).filter(takes_default));
         targets.extend(drawn);
         let random = Vec::from_iter(all_random.filter(|at| !targets.contains(at)));
         refuse(insert.on.is_some() && !random.is_empty(), "ON CONFLICT after a query whose rows get a random default")?;
@@ -125,9 +127,9 @@ impl<'a> Binder<'a> {
         match &insert.on {
             None if replaces => Ok((
                 (id, rel, row),
-                Replacement { order: Some(order).filter(|_| !is_listed), omitted, random, stamped },
+                Insertion { is_plain_insert, order: Some(order).filter(|_| !is_listed), omitted, random, stamped },
             )),
-            None => Ok(((id, rel, row), Replacement { random, ..Replacement::default() })),
+            None => Ok(((id, rel, row), Insertion { is_plain_insert, random, ..Insertion::default() })),
             Some(OnInsert::OnConflict(conflict)) => {
                 // The clause may read them through `excluded`.
                 for (at, formula) in &table.constraints.generated {
@@ -139,14 +141,13 @@ impl<'a> Binder<'a> {
                     .map_or(self.context.catalog.split_name(&table.name).1.to_owned(), |alias| {
                         whole_identifier(&alias.alias)
                     });
-                Ok((self.on_conflict((id, rel, row), order, &alias, conflict)?, Replacement::default()))
+                Ok((self.on_conflict((id, rel, row), order, &alias, conflict)?, Insertion::default()))
             }
             Some(other) => Err(Error::unsupported(other)),
         }
     }
 
-    /// Applies `ON CONFLICT`. Without that clause, an inserted row replaces any row with the same key. `order` is that
-    /// of the inserted rows, of which `DO NOTHING` keeps the first for each key.
+    /// Applies `ON CONFLICT`. `order` is that of the inserted rows, of which `DO NOTHING` keeps the first for each key.
     fn on_conflict(
         &mut self,
         (id, mut rel, row): Batch,
@@ -243,7 +244,6 @@ impl<'a> Binder<'a> {
             }
             let is_random = table.constraints.defaults.get(&at).is_some_and(|it| it.reads(Formula::RANDOM_UUID));
             refuse(is_random && is_default(value), "setting a column to its random DEFAULT")?;
-            self.note_defaults(is_default(value).then_some(at));
             row[at] = self.stored(value, table, at)?;
         }
         Ok(())
@@ -316,10 +316,6 @@ impl<'a> Binder<'a> {
             }
             None => Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist"))),
         }
-    }
-
-    fn note_defaults(&self, columns: impl IntoIterator<Item = usize>) {
-        self.context.environment.inspect(|session| session.defaulted.borrow_mut().extend(columns));
     }
 
     /// A value of a column's default. It is NULL if the column has none.

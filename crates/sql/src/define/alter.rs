@@ -199,7 +199,7 @@ impl Definer<'_> {
 
     fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
         let mut table = self.catalog.tables[&id].clone();
-        let (unit, expiry) = (table.timestamp_unit, table.expiry.clone());
+        let (unit, expiry, replaces_rows) = (table.timestamp_unit, table.expiry.clone(), table.replaces_rows);
         let mut own = options.iter().filter(|option| !super::source::is_source_option(option));
         own.try_for_each(|option| set_option(self.catalog, &mut table, option))?;
         Condition::INVALID_TABLE_DEFINITION.unless(
@@ -211,9 +211,9 @@ impl Definer<'_> {
                 .error(format!("cannot change the expiry of \"{}\", which is stopped", table.name))
                 .hint("The batches that wait must expire as they would have. Run ALTER TABLE .. RESUME first."));
         }
-        if table.timestamp_unit != unit || table.expiry != expiry {
-            // A batch must not be stored after this if it was decoded in the old unit, or if it keeps a value of a row that
-            // may now have expired.
+        if table.timestamp_unit != unit || table.expiry != expiry || table.replaces_rows != replaces_rows {
+            // A batch must not be stored after this if it was decoded in the old unit, if it keeps a value of a row that
+            // may now have expired, or if its keys were not checked.
             table.alterations.version = self.catalog.version;
         }
         Ok(self.catalog.tables.insert(id, table).as_ref() != self.catalog.tables.get(&id))

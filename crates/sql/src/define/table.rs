@@ -58,6 +58,7 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
         expiry: None,
         history: None,
         timestamp_unit: None,
+        replaces_rows: false,
         constraints: Default::default(),
         alterations: Default::default(),
     };
@@ -151,19 +152,37 @@ pub(super) fn set_option(catalog: &Catalog, table: &mut Table, option: &SqlOptio
         SqlOption::KeyValue { key, value } if identifier(key) == "timestamp_unit" => {
             table.timestamp_unit = timestamp_unit(value)?
         }
+        SqlOption::KeyValue { key, value } if identifier(key) == "on_conflict" => {
+            table.replaces_rows = replaces_rows(value)?;
+            INVALID.unless(table.key.is_some(), "the option on_conflict needs a table with a primary key")?;
+        }
         _ if super::lifetimes::set_option(catalog, table, option)? => {}
         // Only its name is repeated, since its value might be a password.
         _ => {
             return Err(Condition::INVALID_PARAMETER
                 .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
                 .hint(
-                    "A table can have a retention, as in (retention = '1 day'), a timestamp_unit, a \
+                    "A table can have a retention, as in (retention = '1 day'), a timestamp_unit, an on_conflict, a \
                      ttl_expiration_expression, a history, and for its watermark the options watermark and idle. \
                      CREATE TABLE also takes a kafka_topic or a postgres_table.",
                 ));
         }
     }
     Ok(())
+}
+
+/// NULL stands for the default.
+fn replaces_rows(expr: &ast::Expr) -> Result<bool> {
+    let word = match expr {
+        ast::Expr::Value(value) if value.value == ast::Value::Null => return Ok(false),
+        ast::Expr::Value(value) => value.clone().into_string(),
+        _ => None,
+    };
+    match word.map(|word| word.to_ascii_lowercase()).as_deref() {
+        Some("error") => Ok(false),
+        Some("replace") => Ok(true),
+        _ => Err(Condition::INVALID_PARAMETER.error("on_conflict must be 'error' or 'replace'")),
+    }
 }
 
 /// NULL takes the unit away again.

@@ -2,7 +2,7 @@
 
 use sqlparser::ast;
 use sqlparser::keywords::Keyword;
-use sqlparser::parser::Parser;
+use sqlparser::parser::{IsOptional, Parser};
 use sqlparser::tokenizer::Token;
 
 use super::ddl::relation_kind;
@@ -89,12 +89,25 @@ fn row_security(parser: &mut Parser) -> Option<Action> {
     (enables || says(Keyword::DISABLE)).then_some(Action::RowSecurity { enables })
 }
 
+/// What `RESET` sets an option to.
+fn default_of(key: ast::Ident) -> Result<ast::SqlOption> {
+    if !matches!(&*identifier(&key), "on_conflict" | "timestamp_unit" | "ttl_expiration_expression" | "idle") {
+        return Err(Error::unsupported(format_args!("resetting the option {key}"))
+            .hint("RESET takes on_conflict, timestamp_unit, ttl_expiration_expression and idle."));
+    }
+    Ok(ast::SqlOption::KeyValue { key, value: ast::Expr::value(ast::Value::Null) })
+}
+
 fn table_action(parser: &mut Parser) -> Result<Action> {
     if let Some(action) = row_security(parser) {
         return Ok(action);
     }
     if parser.peek_keyword(Keyword::SET) {
         return Ok(Action::Set(parser.parse_options(Keyword::SET)?));
+    }
+    if parser.parse_keyword(Keyword::RESET) {
+        let names = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?;
+        return names.into_iter().map(default_of).collect::<Result<_>>().map(Action::Set);
     }
     if parser.parse_keyword(Keyword::ALTER) {
         let _is_optional = parser.parse_keyword(Keyword::COLUMN);
@@ -114,7 +127,7 @@ fn table_action(parser: &mut Parser) -> Result<Action> {
     }
     let Some(verb) = parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::DROP]) else {
         return Err(Error::unsupported(format_args!("ALTER TABLE .. {}", parser.peek_token_ref()))
-            .hint("A table can be changed by ADD or DROP of a COLUMN or a CONSTRAINT, SET or DROP DEFAULT, RENAME TO, SET SCHEMA, SET (retention = .., timestamp_unit = ..), and ENABLE or DISABLE ROW LEVEL SECURITY."));
+            .hint("A table can be changed by ADD or DROP of a COLUMN or a CONSTRAINT, SET or DROP DEFAULT, RENAME TO, SET SCHEMA, SET (retention = .., on_conflict = ..), RESET (..), and ENABLE or DISABLE ROW LEVEL SECURITY."));
     };
     if verb == Keyword::DROP && parser.parse_keyword(Keyword::CONSTRAINT) {
         let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);

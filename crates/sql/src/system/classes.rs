@@ -79,7 +79,7 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
         let class = Class { oid, name: table.name.clone(), kind: Kind::Table(table), columns, has_row_security };
         let key = table.key.as_ref().map(|key| Class {
             oid: oid + 1,
-            name: derived_name(&table.name, "", "pkey"),
+            name: key_name(&table.name),
             kind: Kind::Index { on: (oid, &table.name), is_primary: true },
             columns: class.columns_named(key.iter().map(|at| &table.columns[*at].name)),
             has_row_security: false,
@@ -161,4 +161,9 @@ pub fn derived_name(relation: &str, columns: &str, label: &str) -> String {
         "" => format!("{relation}_{label}"),
         columns => format!("{relation}_{columns}_{label}"),
     }
+}
+
+/// The name of a table's primary key.
+pub fn key_name(table: &str) -> String {
+    derived_name(table, "", "pkey")
 }

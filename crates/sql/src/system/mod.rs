@@ -14,7 +14,7 @@ use std::sync::LazyLock;
 
 use freshet_plan::Type;
 
-pub use classes::{Class, Kind, checks, classes, derived_name};
+pub use classes::{Class, Kind, checks, classes, derived_name, key_name};
 pub use rows::{Row, array_text, comments, procedures, rows, types};
 
 use crate::bind::named_type;

@@ -51,6 +51,9 @@ class Recording:
         self.freshet(f"CREATE TABLE {name} ({columns}{watermark and ', ' + watermark}) {options and f'WITH ({options})'}")
         self.oracle.run(f"CREATE TABLE {name} ({columns})")
         if "PRIMARY KEY" in columns:
+            # Before format 5, every keyed table replaced rows.
+            if any("on_conflict" in table for table in self.cluster.call("/v1/catalog")["tables"]):
+                self.freshet(f"ALTER TABLE {name} SET (on_conflict = 'replace')")
             self.oracle.run(f"CREATE TRIGGER upsert BEFORE INSERT ON {name} FOR EACH ROW EXECUTE FUNCTION replace_row()")
         if watermark:
             self.oracle.run(f"CREATE TABLE {name}_late ({columns})")

@@ -16,7 +16,7 @@ async fn a_view_over_a_retention_loses_nothing_in_a_fork_a_crash_and_a_merge() {
     let mut scene = Scene::new(2, "1GiB", "400ms").await;
     scene
         .run(&format!(
-            "CREATE TABLE t (id INT, n INT) WITH (retention = '1 second'); CREATE TABLE names (id INT PRIMARY KEY);
+            "CREATE TABLE t (id INT, n INT) WITH (retention = '1 second'); CREATE TABLE names (id INT PRIMARY KEY) WITH (on_conflict = 'replace');
              CREATE MATERIALIZED VIEW hashed AS SELECT count(*), count(names.id) AS named, sum({HASH}) FROM t LEFT JOIN names USING (id);
              CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS all_rows FROM t"
         ))

@@ -7,7 +7,7 @@ async fn scene_with_views() -> Scene {
     let mut scene = Scene::new(2, "1GiB", "300ms").await;
     scene
         .run(&format!(
-            "CREATE TABLE ports (id INT PRIMARY KEY, n INT); CREATE TABLE moves (port INT) WITH (retention = '1 second');
+            "CREATE TABLE ports (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE TABLE moves (port INT) WITH (retention = '1 second');
              CREATE MATERIALIZED VIEW total AS SELECT count(*), sum({SLOW}) FROM moves JOIN ports ON id = port;
              CREATE MATERIALIZED VIEW doubled AS SELECT 2 * count AS twice FROM total"
         ))

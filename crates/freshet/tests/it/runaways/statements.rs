@@ -10,7 +10,7 @@ impl Scene {
     /// With the keyed table `t`, and `views` over it.
     async fn with_views(cpu_limit: &str, views: &str) -> Scene {
         let mut scene = Scene::new(1, "1GiB", cpu_limit).await;
-        scene.run(&format!("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (2, 2); {views}")).await;
+        scene.run(&format!("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); INSERT INTO t VALUES (2, 2); {views}")).await;
         scene
     }
 

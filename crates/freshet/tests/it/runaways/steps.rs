@@ -9,7 +9,7 @@ async fn one_busy_port() -> Scene {
     let mut scene = Scene::with_disk(2, "32MiB", "4GiB", "1h").await;
     scene
         .run(
-            "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT); CREATE TABLE moves (id INT, port INT);
+            "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT) WITH (on_conflict = 'replace'); CREATE TABLE moves (id INT, port INT);
              CREATE MATERIALIZED VIEW named AS SELECT m.id, p.name FROM moves m JOIN ports p ON p.id = m.port;
              CREATE MATERIALIZED VIEW counted AS SELECT left(name, 4), count(*) FROM named GROUP BY 1;
              INSERT INTO ports VALUES (1, rpad('Oslo', 300))",

@@ -76,7 +76,7 @@ async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
     let query = "SELECT count(*) FROM brief JOIN t USING (id)";
     scene
         .run(&format!(
-            "CREATE TABLE t ({COLUMNS});
+            "CREATE TABLE t ({COLUMNS}) WITH (on_conflict = 'replace');
              CREATE TABLE brief (id BIGINT) WITH (retention = '1 second');
              CREATE MATERIALIZED VIEW here AS {query}; CREATE MATERIALIZED VIEW there WITH (pool = 'small') AS {query}"
         ))

@@ -1,11 +1,14 @@
 """Three sessions take random turns, here and in PostgreSQL. Usage: interleavings.py BINARY SEED [STEPS]
 
 Each statement must have the same outcome in both, but for these differences, which the manual lists:
-- A plain INSERT replaces the row of its key, and gets 23505 if a policy hides that row.
+- In a table with `on_conflict = 'replace'`, a plain INSERT replaces the row of its key, and gets 23505 if a policy hides that
+  row. An odd seed gives `loads` that option, and an even one `staff`.
 - A materialized view does not show an open transaction's writes.
 - A statement that PostgreSQL keeps waiting, or fails with 40001, goes on here. Its COMMIT then fails with 40001, unless
   it has had the outcome that PostgreSQL comes to.
-- So it is for an INSERT of a key that others have deleted since the snapshot, which PostgreSQL takes for a new row.
+- So it is for an INSERT into such a table of a key that others have deleted since the snapshot, which PostgreSQL takes for
+  a new row.
+- A plain INSERT into any other table leads to no 40001. If PostgreSQL keeps it waiting and then gives 23505, its COMMIT does.
 """
 
 import random
@@ -33,6 +36,7 @@ TOTAL = "VIEW total AS SELECT count(*), sum(kg) FROM loads"
 TABLES = ["SELECT id, port, kg FROM loads", "TABLE staff", "TABLE log"]
 UNRELATED_DDL = ["CREATE TABLE IF NOT EXISTS aside (n INT)", "DROP TABLE IF EXISTS aside", "COMMENT ON TABLE loads IS '{}'"]
 REPLACE = {"loads": "(id) DO UPDATE SET port = excluded.port, kg = excluded.kg", "staff": "(port) DO UPDATE SET name = excluded.name"}
+last_errors = {}
 
 
 def outcome(link, sql):
@@ -42,6 +46,8 @@ def outcome(link, sql):
         return sorted(result.fetchall(), key=repr) if result.description else result.statusmessage
     except psycopg.Error as error:
         assert error.sqlstate, error
+        diag = error.diag
+        last_errors[link] = diag.message_primary, diag.message_detail, diag.schema_name, diag.table_name, diag.constraint_name
         return "23505" if "(USING expression)" in str(error) else error.sqlstate
 
 
@@ -49,17 +55,17 @@ def is_error(result):
     return isinstance(result, str) and result[0].isdigit()
 
 
-def row_named(sql):
-    """The table and the key of a DELETE or of an INSERT of values."""
-    return re.search(r"(loads|staff) (?:WHERE \w+ = |VALUES \()([\w']+)", sql).groups()
+def rows_named(sql):
+    """The table and the keys of a DELETE or of an INSERT of values."""
+    return {(sql.split()[2], key) for key in re.findall(r"(?:WHERE \w+ = |VALUES \(|\), \()([\w']+)", sql)}
 
 
-def random_write(rng, is_administrator):
+def random_write(rng, is_administrator, replacing):
     key, port, kg = rng.randrange(4), rng.choice(["oslo", "oslo", "lima"]), rng.choice([0, 1, 3, 5, 5, 6, "DEFAULT", "DEFAULT", "NULL"])
     insert = f"INSERT INTO loads VALUES ({key}, '{port}', {kg}, DEFAULT, now())"
     return rng.choice([
         insert,
-        insert,
+        insert if replacing == "loads" else f"INSERT INTO loads (id, port) VALUES ({key}, '{port}'), ({rng.randrange(4)}, '{port}')",
         insert + " ON CONFLICT (id) DO UPDATE SET kg = loads.kg + 1" * is_administrator,
         f"UPDATE loads SET kg = kg + 1 WHERE id = {key}",
         f"UPDATE loads SET kg = kg WHERE id = {key}",
@@ -92,7 +98,8 @@ class Session:
         self.is_open, self.has_failed, self.has_written, self.savepoints = False, False, False, 0
 
     def write(self, sql, scene):
-        replaces = " VALUES " in sql and "ON CONFLICT" not in sql
+        is_plain = " VALUES " in sql and "ON CONFLICT" not in sql
+        replaces = is_plain and sql.split()[2] == scene.replacing
         here, has_waited = outcome(self.here, sql), False
         running = scene.thread.submit(outcome, self.there, f"{sql} ON CONFLICT {REPLACE[sql.split()[2]]}" if replaces else sql)
         print(self.name, sql, here, file=sys.stderr)
@@ -102,14 +109,19 @@ class Session:
                 has_waited = True
         there, self.has_written, self.has_failed = running.result(), True, is_error(here)
         if here == "DELETE 1":
-            self.deleted.add(row_named(sql))
-        may_revive = self.has_snapshot and " VALUES " in sql and row_named(sql) in self.deleted_by_others
+            self.deleted |= rows_named(sql)
+        may_revive = self.has_snapshot and " VALUES " in sql and rows_named(sql) & self.deleted_by_others
         if not has_waited and there != "40001" and not may_revive:
             assert here == there, f"PostgreSQL gave {there}"
+            # Of two keys that are taken, either may be named.
+            if here == "23505" and not replaces and len(rows_named(sql)) == 1:
+                assert last_errors[self.here] == last_errors[self.there], last_errors
+                scene.duplicates += 1
             return
         commit = outcome(self.here, "COMMIT")
         print(self.name, "COMMIT", commit, file=sys.stderr)
-        assert commit == ("ROLLBACK" if self.has_failed else "40001") or (commit, here) == ("COMMIT", there), f"PostgreSQL gave {there}"
+        refusal = "40001" if replaces or not is_plain else "23505" if there == "23505" else None
+        assert commit == ("ROLLBACK" if self.has_failed else refusal) or (commit, here) == ("COMMIT", there), f"PostgreSQL gave {there}"
         self.there.execute("COMMIT" if commit == "COMMIT" else "ROLLBACK")
         scene.conflicts += 1
         self.end("ROLLBACK", scene)
@@ -131,16 +143,17 @@ class Session:
             views = ["TABLE total"] * 3 * (is_administrator and not self.has_written)
             self.agree(rng.choice([*TABLES, *views, f"SELECT port, kg FROM loads WHERE id = {rng.randrange(4)}"]))
         else:
-            self.write(random_write(rng, is_administrator), scene)
+            self.write(random_write(rng, is_administrator, scene.replacing), scene)
 
 
 class Scene:
-    def __init__(self, cluster, server):
+    def __init__(self, cluster, server, replacing):
         def session(name, token=None):
             addresses = [cluster.dsn(token=token), f"host=127.0.0.1 port={server.port} dbname=postgres user={name if token else 'postgres'}"]
             return Session(name, *(psycopg.connect(address, autocommit=True) for address in addresses))
 
-        cluster.run(f"{SCHEMA}; CREATE MATERIALIZED {TOTAL}")
+        cluster.run(f"{SCHEMA}; CREATE MATERIALIZED {TOTAL}; ALTER TABLE {replacing} SET (on_conflict = 'replace')")
+        self.replacing, self.duplicates = replacing, 0
         server.sql(f"{SCHEMA}; CREATE {TOTAL}; CREATE ROLE ann LOGIN; GRANT ALL ON loads, staff, log TO ann")
         made = cluster.ask("POST", "/v1/tokens", '{"name": "ann", "subscribe": ["*"], "ingest": ["*"]}', "application/json")[1]
         self.observer, self.thread, self.conflicts = session("observer"), ThreadPoolExecutor(1), 0
@@ -154,7 +167,7 @@ class Scene:
 
 def play(seed, steps=1000):
     with rig.Cluster(workers=1, token="administrator-of-the-test") as cluster, Postgres() as server:
-        rng, scene = random.Random(seed), Scene(cluster, server)
+        rng, scene = random.Random(seed), Scene(cluster, server, "loads" if seed % 2 else "staff")
         for step in range(steps):
             session = rng.choice(scene.sessions)
             session.step(rng, scene)
@@ -163,6 +176,7 @@ def play(seed, steps=1000):
             for query in [] if session.is_open else TABLES:
                 scene.observer.agree(query)
         assert scene.conflicts, "no two transactions have met"
+        assert scene.duplicates, "no key was taken"
 
 
 rig.options.bin = sys.argv[1]

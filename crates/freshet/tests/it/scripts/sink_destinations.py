@@ -342,7 +342,7 @@ def keys_beside_triggers():
     """A line's trigger stamps its order, so each table has its own statements. The referring table is listed first."""
     with Postgres() as server, cluster_with(workers=1) as cluster:
         create = f"CREATE SINK s FROM lines, v WITH ({postgres_options(server)})"
-        send(cluster, "CREATE TABLE u (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW lines AS TABLE u", create)
+        send(cluster, "CREATE TABLE u (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW lines AS TABLE u", create)
         server.sql("""ALTER TABLE v ADD touched BOOL, ADD UNIQUE (n); ALTER TABLE lines ADD FOREIGN KEY (n) REFERENCES v (id);
             CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS
                 'BEGIN UPDATE public.v SET touched = NULL WHERE id IN (new.n, old.n); RETURN coalesce(new, old); END';

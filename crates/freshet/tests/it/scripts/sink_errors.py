@@ -24,7 +24,7 @@ from sinks import (
 # isort: split
 from screens import named_epochs
 
-TABLES = """DROP TABLE t CASCADE; CREATE TABLE t (id INT PRIMARY KEY, g INT, n INT, note INT);
+TABLES = """DROP TABLE t CASCADE; CREATE TABLE t (id INT PRIMARY KEY, g INT, n INT, note INT) WITH (on_conflict = 'replace');
     CREATE TABLE d (id INT PRIMARY KEY, m INT); INSERT INTO d SELECT id, id FROM generate_series(0, 3) AS s(id)"""
 # Each fails on a row with n = 0. The second query gives the values of its first column that such rows may put in doubt.
 BY_ID, BY_GROUP, ALL = "SELECT id FROM {t} WHERE n = 0", "SELECT g FROM {t} WHERE n = 0", "SELECT generate_series(0, 99) FROM {t} WHERE n = 0"

@@ -206,7 +206,7 @@ def sound_row_with_null_counts_as_failed():
     with Receiver() as receiver, cluster_with(receiver.secret) as cluster:
         cluster.run("INSERT INTO t VALUES (1, 7), (2, 7)")
         for name, (query, *_) in cases.items():
-            cluster.run(f"CREATE TABLE {name} (id INT PRIMARY KEY, n INT, note INT); INSERT INTO {name} VALUES (9, 1)")
+            cluster.run(f"CREATE TABLE {name} (id INT PRIMARY KEY, n INT, note INT) WITH (on_conflict = 'replace'); INSERT INTO {name} VALUES (9, 1)")
             cluster.run(f"CREATE MATERIALIZED VIEW of_{name} AS {query.format(t=name)}")
             cluster.run(f"CREATE SINK {name} FROM of_{name} WITH ({receiver.options(name)})")
         assert have_sent(cluster), show_sinks(cluster)

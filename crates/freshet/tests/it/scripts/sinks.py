@@ -44,7 +44,7 @@ def cluster_with(secret="", gateway=(), **how):
     """It has the keyed table t, and the view v of all its rows."""
     with tempfile.TemporaryDirectory() as secrets, rig.Cluster(flags={"gateway": ["--secrets", secrets, *gateway]}, **how) as cluster:
         Path(secrets, "hook").write_text(secret + "\n")
-        cluster.run("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t")
+        cluster.run("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace'); CREATE MATERIALIZED VIEW v AS SELECT id, n FROM t")
         yield cluster
 
 
