@@ -10,7 +10,7 @@ use sqlparser::tokenizer::Token;
 
 use crate::bind::{Binder, Parameters, with_either_typing};
 use crate::limits::on_large_stack;
-use crate::optimize::optimize;
+use crate::optimize::optimize_query;
 use crate::rel::{Context, Rel};
 use crate::syntax::{Syntax, parse_statement, tokenize};
 use crate::{Error, Parameter, Result, Statement};
@@ -78,7 +78,7 @@ pub fn bind_live(
             visited += 1;
         }
         let declared = (0..).zip(&bound.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
-        let optimized = optimize(&context, bound.rel, bound.outputs)?;
+        let optimized = optimize_query(&context, bound.rel, bound.outputs, columns.len())?;
         let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
         Ok(LiveSelect {
             plan: optimized.plan,

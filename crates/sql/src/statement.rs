@@ -8,7 +8,7 @@ use sqlparser::ast;
 use crate::bind::{Binder, Insertion, Query, updates_on_conflict};
 use crate::error::refuse;
 use crate::explain::explain;
-use crate::optimize::optimize;
+use crate::optimize::{optimize, optimize_query};
 use crate::rel::Context;
 use crate::rel::exprs::intern;
 use crate::syntax::{Syntax, name_parts, parse_query};
@@ -70,7 +70,9 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         }))
     };
     let explained = |query: Query| {
-        Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
+        let shown = query.outputs.len();
+        let plan = optimize_query(context, query.rel, query.outputs, shown)?.plan;
+        Ok(Command::Explain(Explain::Text(explain(catalog, &plan))))
     };
     match syntax {
         Syntax::CreateTable(_) | Syntax::CreateView(_) | Syntax::CreateIndex(_) | Syntax::Drop(_) => {
@@ -166,7 +168,7 @@ fn select(context: &Context, query: Query) -> Result<Select> {
     let columns = query.columns();
     let Query { rel, mut outputs, order, .. } = query;
     let order = by_columns(order, &mut outputs);
-    let plan = optimize(context, rel, outputs)?.plan;
+    let plan = optimize_query(context, rel, outputs, columns.len())?.plan;
     Ok(Select { plan, columns, order })
 }
 

@@ -33,6 +33,7 @@ mod spans;
 mod thresholds;
 mod trim;
 mod unnest;
+mod view_ties;
 
 use freshet_plan::{Expr, Op, Plan};
 
@@ -44,6 +45,7 @@ pub use predicates::opposite;
 use push_down::push_down;
 use trim::JoinOrder;
 
+pub use self::view_ties::optimize_query;
 use crate::Result;
 use crate::limits::{NESTING_MAX, OPERATORS_MAX, check_depth, too_complex};
 use crate::rel::{Context, Rel, Var, exprs, ids, op_exprs};
