@@ -2,7 +2,7 @@
 
 import time
 
-from handovers import old_cluster
+from handovers import Refused, old_cluster
 from rig import CONTROL, WIDE_COLUMNS, bug, cramped, main, until, wide_batch
 
 
@@ -19,7 +19,10 @@ def bills_wrongly(is_trip_earlier):
         c.give_disk("w1")
         at = f"'{c.run('SELECT now()')[0][0]}'" if is_trip_earlier else "now()"
         c.run("INSERT INTO trips VALUES (8, now())")
-        upgrade()
+        try:
+            upgrade(*["fees"] * (not is_trip_earlier))
+        except Refused as refusal:
+            return '"fees"' not in str(refusal), str(refusal)
         c.run(f"INSERT INTO trips VALUES (7, {at})")
         c.run("ALTER TABLE fees RESUME", timeout=90)
         c.run("ALTER MATERIALIZED VIEW bill RESUME", timeout=90)

@@ -388,7 +388,7 @@ def upgraded_view_differs_from_its_query():
             cluster.restart()
             assert cluster.settles(30)
             cluster.run("INSERT INTO t VALUES (100)")
-            agree = until(lambda: cluster.run("TABLE price_tags") == cluster.run(query), 10)
+            agree = until(lambda: cluster.sql("TABLE price_tags")[1].get("rows") == cluster.run(query), 10)
             return not agree, f"the view has {cluster.run('TABLE price_tags')}, its query {cluster.run(query)}; the upgrade said {done.stdout!r}"
     finally:
         options.bin = new

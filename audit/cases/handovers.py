@@ -26,18 +26,24 @@ def gateway(cluster):
     return "--gateway", f"{cluster.host}:{cluster.ports['g1']}"
 
 
+class Refused(Exception):
+    """The upgrade has named what could give wrong rows."""
+
+
 @contextmanager
 def old_cluster(binary="FRESHET_FORMAT_3", **settings):
     """An earlier release's cluster, and a function that upgrades it. The control has the new release from the start, and only restarts."""
     new = options.bin
     options.bin = new if CONTROL else os.environ[binary]
 
-    def upgrade():
+    def upgrade(*accepted):
         for name in cluster.nodes:
             cluster.kill(name)
         if options.bin != new:
             options.bin = new
-            done = freshet(cluster, "upgrade", "--store", cluster.store)
+            done = freshet(cluster, "upgrade", "--store", cluster.store, *(f"--accept={name}" for name in accepted))
+            if "--accept" in done.stderr:
+                raise Refused(done.stderr)
             assert done.returncode == 0, done.stderr
         cluster.restart()
         assert cluster.settles(40)

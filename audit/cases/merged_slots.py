@@ -1,4 +1,4 @@
-"""Tables that format 3 followed through several publications, and that the import moves to one slot. CONTROL=1 leaves each trigger out."""
+"""Tables that format 3 followed through several publications, which an import must leave on their own slots. CONTROL=1 leaves each trigger out."""
 
 from connectors_rig import Postgres
 from handovers import old_cluster
@@ -17,7 +17,7 @@ def misses_updates(postgres, c, upgrade):
 
     assert arrives(1) and arrives(2), problems(c)
     c.run("CREATE MATERIALIZED VIEW v AS SELECT a.n a, b.n b FROM a JOIN b USING (id)")
-    upgrade()
+    upgrade("a", "b")
     missed = next((n for n in (3, 4, 5) if not arrives(n)), None)
     return bool(missed), f"missed {missed}; a screen gets {next(c.subscribe({'views': 'v'}))}, and the problems are {problems(c)}"
 

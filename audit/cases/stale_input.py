@@ -4,7 +4,7 @@ import json
 
 import psycopg
 from connectors_rig import Broker, Postgres
-from handovers import old_cluster
+from handovers import Refused, old_cluster
 from imports_and_clocks import DAY, clock_ahead
 from rig import CONTROL, Cluster, bug, main, until
 from sources_rig import follow
@@ -113,7 +113,10 @@ def upgraded_publications_split_transactions():
         assert until(lambda: c.run("TABLE books") == [[0] * 3], 30)
         c.kill("g1")
         book(1)
-        upgrade()
+        try:
+            upgrade()
+        except Refused as refusal:
+            return not ('"credits" follows' in str(refusal) and '"fees" follows' in str(refusal)), str(refusal)
         messages, shown = c.subscribe({"views": "books"}), []
         for turn in (1, 2, 3, 4):
             def has_come(turn=turn):
@@ -139,18 +142,19 @@ def imported_folded_number_stays_wrong():
         for number, query in enumerate(queries):
             c.run(f"CREATE MATERIALIZED VIEW v{number} AS {query}")
         upgrade()
-        are_right = until(lambda: c.run("TABLE v0") + c.run("TABLE v1") == [[4], [1]], 20)
+        are_right = until(lambda: [c.sql(f"TABLE {view}")[1].get("rows") for view in ("v0", "v1")] == [[[4]], [[1]]], 20)
         return not are_right, f"the views have {c.run('TABLE v0')} and {c.run('TABLE v1')}"
 
 
 @bug
 def imported_view_over_retention_stays_wrong():
-    """A view over a retention can't be built again, so it keeps the results of a function that has been corrected since."""
+    """A view over a retention is not built again, so it keeps the results of a function that has been corrected since."""
     query = "SELECT to_char(n, 'FM999.') FROM t"
     with old_cluster("FRESHET_PREVIOUS") as (c, upgrade):
         c.run(f"CREATE TABLE t (n INT) WITH (retention = '1 day'); CREATE MATERIALIZED VIEW tags AS {query}")
         upgrade()
         c.run("INSERT INTO t VALUES (100)")
+        assert until(lambda: "view_outdated" not in str(c.sql("TABLE tags")[1]), 20)
         reply = c.sql("TABLE tags")[1]
         return reply["rows"] != c.run(query), f"the reply is {reply}, and the problems are {c.status()['problems']}"
 

@@ -1,12 +1,9 @@
-"""Nodes that outlive an upgrade, or that run on a clone. CONTROL=1 leaves each trigger out."""
+"""Nodes that run on a clone. CONTROL=1 leaves each trigger out."""
 
-import os
-import time
 from contextlib import nullcontext
 
 from durability import Bucket, BucketRequest
-from handovers import freshet
-from rig import CONTROL, Cluster, bug, main, options, until
+from rig import CONTROL, Cluster, bug, main, until
 from sources import Postgres, agrees
 
 
@@ -21,29 +18,6 @@ def second_door(bucket, other):
 
     bucket.RequestHandlerClass = Request
     return bucket.environment | {"AWS_ACCESS_KEY_ID": "other"}
-
-
-@bug
-def old_gateway_answers_after_upgrade():
-    """P77. An earlier release's gateway and worker are left running through an upgrade. Long after a write to the new cluster, the
-    gateway answers with the rows from before. In the control they are of today's release."""
-    new = options.bin
-    options.bin = new if CONTROL else os.environ["FRESHET_FORMAT_3"]
-    with Cluster(workers=1) as old:
-        options.bin = new
-        old.run("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 0)")
-        old.run("TABLE t")
-        old.kill("c1")
-        for name in "g1", "w1":
-            old.pause(name)
-        freshet(old, "upgrade", "--store", old.store).check_returncode()
-        with Cluster(workers=1, store=old.store) as upgraded:
-            upgraded.run("UPDATE t SET n = 1")
-            for name in "g1", "w1":
-                old.wake(name)
-            time.sleep(12)
-            status, reply = old.ask("POST", "/v1/sql", "SELECT n FROM t", timeout=15)
-            return reply.get("rows") == [[0]], f"n has been 1 for 12 s, and the old gateway answers {status} {str(reply)[:200]}"
 
 
 @bug

@@ -32,6 +32,9 @@ pub struct RestoreFlags {
     /// An empty directory or prefix, which becomes the store of a new cluster
     #[arg(long)]
     store: String,
+    /// Keep this table or view of an earlier version as it is, although the import has said that it could give wrong rows
+    #[arg(long, value_name = "NAME")]
+    accept: Vec<String>,
 }
 
 pub async fn back_up(BackupFlags { store, to, cache }: BackupFlags) -> Result<()> {
@@ -44,8 +47,8 @@ pub async fn back_up(BackupFlags { store, to, cache }: BackupFlags) -> Result<()
     print(format_args!("backed up epoch {epoch} to {to}: {objects} new objects, {}", HumanBytes(bytes)))
 }
 
-pub async fn restore(RestoreFlags { from, store }: RestoreFlags) -> Result<()> {
+pub async fn restore(RestoreFlags { from, store, accept }: RestoreFlags) -> Result<()> {
     let Copied { public_epoch: epoch, objects, bytes, .. } =
-        freshet_import::restore(&from, &store, Clock::System.now()).await?;
+        freshet_import::restore(&from, &store, &accept, Clock::System.now()).await?;
     print(format_args!("restored epoch {epoch} to {store}: {objects} objects, {}", HumanBytes(bytes)))
 }

@@ -18,11 +18,14 @@ pub struct Flags {
     /// user's cache directory]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
+    /// Keep this table or view of an earlier version as it is, although the import has said that it could give wrong rows
+    #[arg(long, value_name = "NAME")]
+    accept: Vec<String>,
 }
 
-pub async fn run(Flags { store, cache }: Flags) -> Result<()> {
+pub async fn run(Flags { store, cache, accept }: Flags) -> Result<()> {
     let cache_folder = |cluster| cache_root(cache).join(freshet_worker::cache_folder_name(cluster));
-    let Some(mut upgrade) = Upgrade::prepare(&store, cache_folder).await? else {
+    let Some(mut upgrade) = Upgrade::prepare(&store, &accept, cache_folder).await? else {
         return print(format_args!("the store is in format {FORMAT} already"));
     };
     while upgrade.write_next().await? {}

@@ -38,8 +38,9 @@ pub(crate) fn complete_from(
     })
 }
 
-/// It is 0 if the plan reads no followed table, or only what was copied before an import.
+/// It is 0 if the plan reads no followed table, or only what was copied before an import. It also fails for an outdated view.
 pub(crate) fn complete_since<'a>(catalog: &'a Catalog, plan: &'a Plan) -> Result<CatalogVersion> {
+    crate::sql::outdated::check_not_read(catalog, plan)?;
     let (mut newest, mut seen) = (CatalogVersion(0), BTreeSet::new());
     let mut unvisited = Vec::from_iter(Some(plan).filter(|_| !catalog.copies.columns.is_empty()));
     while let Some(plan) = unvisited.pop() {

@@ -57,8 +57,8 @@ fn outdated_views(catalog: &freshet_plan::Catalog) -> Option<String> {
     let outdated = catalog.views.iter().filter(|(id, view)| !view.definition.is_nameless && catalog.is_outdated(**id));
     let names = outdated.map(|(_, view)| format!("\"{}\"", view.name)).reduce(|all, next| all + ", " + &next)?;
     Some(format!(
-        "an earlier release made these views, and they may differ from their queries: {names}. Create each again with \
-         CREATE OR REPLACE MATERIALIZED VIEW, and with history = 'discard' if it covers rows that have expired"
+        "an earlier release made these views, and they can't be read until they have been built again: {names}. If one stays \
+         so, replace it with CREATE OR REPLACE MATERIALIZED VIEW, and with history = 'discard' if it covers rows that have expired"
     ))
 }
 

@@ -40,8 +40,20 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 }
 
 /// Fills in what follows from the rest of a reshaped catalog. Only the one that is in effect gets this.
-pub fn complete_catalog(catalog: Catalog) -> Result<Catalog> {
+pub fn complete_catalog(mut catalog: Catalog) -> Result<Catalog> {
+    cast_json_in_policies(&mut catalog);
     Ok(catalog)
+}
+
+/// Format 4 kept such policies of format 3 as they were, although it could not bind them.
+fn cast_json_in_policies(catalog: &mut Catalog) {
+    let mut policies = catalog.policies.clone();
+    for (&relation, own) in policies.iter_mut().filter(|(relation, _)| catalog.defined_in(**relation).is_some()) {
+        for policy in own.values_mut().filter(|policy| policy.has_subquery) {
+            policy.condition = freshet_sql::with_json_as_text(catalog, relation, policy);
+        }
+    }
+    catalog.policies = policies;
 }
 
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {

@@ -83,7 +83,7 @@ impl OldBlock<'_> {
             Earlier::Three => repeats.reshape_format_3(joined_sections!(self, format3))?,
             Earlier::Four => repeats.reshape_format_4(joined_sections!(self, format4))?,
         };
-        catalog.outdated.extend(&newest.outdated);
+        catalog.outdated.clone_from(&newest.outdated);
         for (id, table) in newest.tables.iter().filter(|_| self.format == Earlier::Two) {
             let finite_for = &table.alterations.finite_for;
             catalog.tables.entry(*id).and_modify(|earlier| earlier.alterations.finite_for.clone_from(finite_for));

@@ -5,7 +5,7 @@ use freshet_format3 as old;
 use freshet_format4::catalog::{self as new, Copies};
 use freshet_format4::common::{CatalogVersion, Epoch, ViewSet};
 use freshet_format4::connectors::Nettings;
-use freshet_format4::epochs::{Disowned, Index, Onset, StoppedSince};
+use freshet_format4::epochs::{Disowned, Doubt, Index, Onset, StoppedSince};
 use freshet_format4::log::Ledger;
 use freshet_plan::Catalog;
 use freshet_protocol::backlog::OwedToSinks;
@@ -45,7 +45,8 @@ pub fn complete_catalog(mut catalog: Catalog) -> Result<Catalog> {
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     let mut tree = Tree::of(&with_dated_backlogs(old.clone()));
     tree.edit("Table", |table| table.add("ahead_since", NONE))?;
-    tree.edit("Ledger", |ledger| ledger.add("disowned", Disowned::default()))?;
+    let disowned = Disowned(old.recent.back().map(|newest| mark_of_import(newest.epoch)).into_iter().collect());
+    tree.edit("Ledger", |ledger| ledger.add("disowned", &disowned))?;
     tree.edit("Ledger", |ledger| ledger.add("abandoned_before", Epoch(0)))?;
     tree.edit("Work", |work| work.add("may_rest", true))?;
     tree.edit("Work", |work| work.add("held_since", EMPTY))?;
@@ -58,6 +59,16 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     let mut ledger: Ledger = tree.into_type()?;
     note_topics(&mut ledger.producers);
     Ok(ledger)
+}
+
+/// With this entry of [`Disowned`], format 4 disowns all epochs up to the newest of an import. It keeps doubts for 65,000 epochs.
+fn mark_of_import(newest: Epoch) -> (Epoch, Doubt) {
+    (Epoch(newest.0.saturating_add(1 + 65_000)), Doubt::Everything)
+}
+
+/// Whether this was the newest epoch when the ledger was imported into format 4, as far as it still knows.
+pub fn was_imported_at(ledger: &Ledger, epoch: Epoch) -> bool {
+    ledger.disowned.0.contains(&mark_of_import(epoch))
 }
 
 /// Gives a converted ledger the rules that follow from the catalog that is in effect.

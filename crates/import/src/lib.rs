@@ -7,10 +7,12 @@
 //! - `read` adds up the old log, with the frozen code of its format, such as `freshet-format4`.
 //! - `from_format_2` turns values of format 2 into those of format 3, and `from_format_3` those into format 4's.
 //! - `convert` turns values of format 4 into live ones. Whoever changes a stored type says there what an old store gets.
+//! - `doubts` refuses what could give a wrong row, unless the user accepts it.
 //! - `rewrite` converts a ledger together with all that it refers to.
 
 mod convert;
 mod copies;
+mod doubts;
 mod earlier;
 mod finite_times;
 mod from_format_2;
@@ -56,11 +58,12 @@ pub enum ImportError {
 }
 
 /// As [`freshet_coordinator::restore`], from a backup or a copy of any released format. That is left as it is.
-pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, ImportError> {
+/// `accepted` is as for [`Upgrade::prepare`].
+pub async fn restore(from: &str, to: &str, accepted: &[String], now: Timestamp) -> Result<Copied, ImportError> {
     match Found::unless_failing_for(from, PATIENCE).await {
         Err(OpenError::Earlier { found: format, .. }) => {
             let found = read::open(from, format).await?;
-            let import = rewrite(&found.store, Earlier::of(format), Purpose::Restore);
+            let import = rewrite(&found.store, Earlier::of(format), Purpose::Restore, accepted);
             let imported = unless_failing(&[&found], import).await?;
             Ok(restore_found(&found, Some(&imported), to, now).await?)
         }

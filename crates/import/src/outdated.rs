@@ -1,7 +1,7 @@
 //! Finds the views whose rows may differ from their queries', because of a fault of the release that planned or ran them.
 //!
 //! Their state can't be rewritten, and a view over a retention would lose rows if it were built again. So they are only noted in
-//! [`Catalog::outdated`]. The gateways then build those again that lose nothing by it.
+//! [`Catalog::outdated`]. The gateways then build those again that lose nothing by it, and `doubts` asks about the others.
 
 use std::collections::BTreeSet;
 

@@ -14,7 +14,7 @@ use crate::earlier::{Earlier, OldBlock, OldLedger};
 use crate::read::{self, READS_MAX};
 use crate::repeats::Repeats;
 use crate::tree::Tree;
-use crate::{ImportError, convert, from_format_3};
+use crate::{ImportError, convert, doubts, from_format_3};
 
 /// Blocks share an object up to this size, so that thousands of pages take few writes. An object is collected only once
 /// none of its blocks is needed.
@@ -29,21 +29,30 @@ pub enum Purpose {
     Restore,
 }
 
-pub async fn rewrite(store: &Store, format: Earlier, purpose: Purpose) -> Result<Imported, ImportError> {
+pub async fn rewrite(
+    store: &Store,
+    format: Earlier,
+    purpose: Purpose,
+    accepted: &[String],
+) -> Result<Imported, ImportError> {
     match format {
-        Earlier::Two => rewrite_from::<freshet_format2::log::Ledger>(store, purpose).await,
-        Earlier::Three => rewrite_from::<freshet_format3::log::Ledger>(store, purpose).await,
-        Earlier::Four => rewrite_from::<freshet_format4::log::Ledger>(store, purpose).await,
+        Earlier::Two => rewrite_from::<freshet_format2::log::Ledger>(store, purpose, accepted).await,
+        Earlier::Three => rewrite_from::<freshet_format3::log::Ledger>(store, purpose, accepted).await,
+        Earlier::Four => rewrite_from::<freshet_format4::log::Ledger>(store, purpose, accepted).await,
     }
 }
 
-async fn rewrite_from<L: OldLedger>(store: &Store, purpose: Purpose) -> Result<Imported, ImportError> {
+async fn rewrite_from<L: OldLedger>(
+    store: &Store,
+    purpose: Purpose,
+    accepted: &[String],
+) -> Result<Imported, ImportError> {
     let old: L = match purpose {
         Purpose::Upgrade => read::ledger_to_continue(store).await?,
         Purpose::Restore => read::ledger(store).await?,
     };
     let (format, end) = (L::FORMAT, old.end());
-    let newest = match end.catalog {
+    let mut newest = match end.catalog {
         Some(extent) => {
             let bytes = &store.read_one(extent).await?;
             on_deep_stack(|| OldBlock { format, store, extent, bytes }.newest_catalog())?
@@ -51,7 +60,9 @@ async fn rewrite_from<L: OldLedger>(store: &Store, purpose: Purpose) -> Result<I
         None => Default::default(),
     };
     let old = old.into_format_4(&newest)?;
-    let (mut ledger, marks) = (convert::ledger(&old)?, old.producers);
+    let mut ledger = convert::ledger(&old)?;
+    on_deep_stack(|| doubts::settle(&mut newest, (&old, &ledger), accepted))?;
+    let marks = old.producers;
     if purpose == Purpose::Restore {
         ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
     }

@@ -51,9 +51,11 @@ pub struct Upgrade {
 impl Upgrade {
     /// Reads and converts the store, and writes nothing to it. Gives `None` if it is in this build's format already.
     ///
+    /// `accepted` names the tables and views that are to be kept although they could give wrong rows.
     /// `cache_folder` says where a coordinator of this cluster would have its bookmark on this machine.
     pub async fn prepare(
         location: &str,
+        accepted: &[String],
         cache_folder: impl FnOnce(ClusterId) -> PathBuf + Send + 'static,
     ) -> Result<Option<Upgrade>, ImportError> {
         let (found, format) = match Found::unless_failing_for(location, PATIENCE).await {
@@ -69,7 +71,7 @@ impl Upgrade {
             if has_leader(store, format).await {
                 return Err(ImportError::Running(location.to_owned()));
             }
-            rewrite(store, format, Purpose::Upgrade).await
+            rewrite(store, format, Purpose::Upgrade, accepted).await
         };
         let mut imported = unless_failing(&[&found], import).await?;
         let fence = read::place_of_fence(store, format, imported.ledger.next_entry).await;

@@ -499,6 +499,14 @@ impl Catalog {
         self.outdated.contains(&self.origin(self.original(view)))
     }
 
+    /// Removes the views that are gone from [`Catalog::outdated`].
+    pub fn forget_outdated_views(&mut self) {
+        if !self.outdated.is_empty() {
+            self.outdated =
+                self.views.keys().map(|id| self.origin(*id)).filter(|it| self.outdated.contains(it)).collect();
+        }
+    }
+
     /// Whether an imported view is [outdated](Catalog::outdated) or keeps infinite times out of a table. Replacing it then
     /// builds it again, even with the same query.
     pub fn needs_new_plan(&self, view: ViewId) -> bool {

@@ -25,6 +25,7 @@ use freshet_plan::{Catalog, Expr, PendingSwap, Reader, Relation, SearchPath, Typ
 pub use command::*;
 use define::Definer;
 pub use define::infer::{ForeignTable, Question};
+pub use define::json_policies::{check_policy, with_json_as_text};
 pub use define::policy_indexes::PolicyIndexes;
 pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap, swap_request};
 pub use define::{BEING_RESUMED, plan_anew};

@@ -15,7 +15,7 @@ mod locks;
 pub(crate) mod members;
 mod now;
 mod order;
-mod outdated;
+pub(crate) mod outdated;
 mod point;
 mod policy_indexes;
 mod pools;

@@ -1,18 +1,33 @@
-//! Builds the [outdated](freshet_plan::Catalog::outdated) views of an imported store again, one at a time.
+//! Builds the [outdated](freshet_plan::Catalog::outdated) views of an imported store again, one at a time. Until then,
+//! nobody reads them, or anything that is computed from them.
 //!
-//! `RESUME` does that, and does nothing to a view that is no longer outdated or would lose rows. So all gateways may try.
+//! `RESUME` does that, and does nothing to a view that is no longer outdated. It fails if rows would be lost. So all gateways may try.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_plan::{Relation, Replica};
+use freshet_plan::{Catalog, Plan, Relation, Replica};
 use freshet_protocol::ViewId;
 use freshet_protocol::status::ClusterState;
 
-use crate::{Gateway, Grant, Kind, Result};
+use super::columns_read;
+use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Between two looks at the catalog, while there is nothing to do.
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// Fails if the plan reads an outdated view, directly or through others.
+pub(crate) fn check_not_read(catalog: &Catalog, plan: &Plan) -> Result<()> {
+    let is_outdated =
+        |it: &Relation| matches!(it, Relation::View(id) if catalog.outdated.contains(&catalog.origin(*id)));
+    let read = || catalog.relations_behind(columns_read(plan).into_keys().map(Relation::from));
+    if catalog.outdated.is_empty() || !read().iter().any(is_outdated) {
+        return Ok(());
+    }
+    let message = "it reads a view that an earlier release made, whose rows may be wrong until it has been built again";
+    Err(Error { sqlstate: "55000", ..Error::new(Kind::Invalid, "view_outdated", message) }
+        .hint("Try again later. The status names the view, and says what to do if it stays so."))
+}
 
 impl Gateway {
     /// Runs for as long as the gateway does.
@@ -41,10 +56,10 @@ impl Gateway {
             catalog.with_readers(&[id]).iter().all(|view| catalog.replicas(*view).iter().all(is_staffed))
         };
         let is_due = |id: &ViewId| {
-            let runs = !stops.views.contains_key(id) && !stops.stuck.contains(id);
+            let runs = |id: &ViewId| !stops.views.contains_key(id) && !stops.stuck.contains(id);
             catalog.is_outdated(*id)
                 && catalog.is_named(Relation::View(*id))
-                && runs
+                && catalog.with_readers(&[*id]).iter().all(runs)
                 && !tried.contains(id)
                 && has_workers(*id)
         };

@@ -123,7 +123,7 @@ impl Definer<'_> {
     /// Compares what each name covered `before` the request with what it covers now. Returns the tables that must still
     /// have all their rows for no history to be lost, each with one such name. Only the log knows whether they do.
     ///
-    /// It fails at once for a view that is built again although no statement names it.
+    /// It fails at once for a view that is built again although no statement names it, unless that is for an outdated one.
     pub(super) fn history_at_stake(&self, before: &Catalog) -> Result<BTreeMap<TableId, String>> {
         let (after, mut at_stake) = (&*self.catalog, BTreeMap::new());
         let change = Change { before, after, refilled: &self.refilled };
@@ -150,7 +150,7 @@ impl Definer<'_> {
                 continue;
             }
             for table in change.lost_pasts(old, new) {
-                if change.is_made_again(old, new) {
+                if change.is_made_again(old, new) && !self.is_rebuilding {
                     return Err(built_again(name, &after.tables[&table]));
                 }
                 at_stake.insert(table, name.to_owned());

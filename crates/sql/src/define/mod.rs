@@ -8,6 +8,7 @@ mod grant;
 mod history;
 mod index;
 pub mod infer;
+pub mod json_policies;
 mod labels;
 mod lifetimes;
 mod named_source;
@@ -86,6 +87,8 @@ pub struct Definer<'a> {
     truncated: BTreeMap<TableId, String>,
     /// The tables that `ADD PRIMARY KEY` has replaced. Unlike truncated ones, their successors get all their rows.
     refilled: BTreeSet<TableId>,
+    /// Whether `RESUME` has built an outdated view again.
+    is_rebuilding: bool,
     /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
     cascaded: BTreeSet<Relation>,
     /// The policies of each relation in which a name has lost its meaning, as by a drop.
@@ -144,6 +147,7 @@ impl<'a> Definer<'a> {
             dropped_names: BTreeSet::new(),
             truncated: BTreeMap::new(),
             refilled: BTreeSet::new(),
+            is_rebuilding: false,
             cascaded: BTreeSet::new(),
             bereft_policies: BTreeMap::new(),
             removed_views: BTreeMap::new(),

@@ -54,17 +54,18 @@ impl Definer<'_> {
         Ok(true)
     }
 
-    /// Builds an [outdated](freshet_plan::Catalog::outdated) view and its readers again, unless one of them would lose rows
-    /// or is stopped. Tells whether it did.
+    /// Builds an [outdated](freshet_plan::Catalog::outdated) view and its readers again, unless one of them is stopped. Tells
+    /// whether it did. As with a replacement, the caller must see that no [history](Self::history_at_stake) is lost.
     fn rebuild_if_outdated(&mut self, view: ViewId) -> Result<bool> {
         let views = Vec::from_iter([view].into_iter().chain(self.all_readers([Relation::View(view)])));
-        let must_stay = |id: &ViewId| self.has_history(*id) || self.stops.views.contains_key(id);
+        let must_stay = |id: &ViewId| self.stops.views.contains_key(id);
         if !self.catalog.is_outdated(view)
             || self.catalog.views[&view].definition.is_nameless
             || views.iter().any(must_stay)
         {
             return Ok(false);
         }
+        self.is_rebuilding = true;
         views.into_iter().try_for_each(|id| self.make_again(id))?;
         Ok(true)
     }

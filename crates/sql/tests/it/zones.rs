@@ -175,10 +175,10 @@ fn replaced_view_keeps_no_outdated_plan() {
 
 #[test]
 fn an_outdated_view_is_built_again_unless_that_loses_rows() {
-    for (options, reader, is_rebuilt) in [
-        ("", "SELECT * FROM v", true),
-        ("WITH (retention = '1 day')", "SELECT * FROM v", false),
-        ("", "SELECT * FROM v JOIN log USING (n)", false),
+    for (options, reader, at_stake) in [
+        ("", "SELECT * FROM v", None),
+        ("WITH (retention = '1 day')", "SELECT * FROM v", Some("v")),
+        ("", "SELECT * FROM v JOIN log USING (n)", Some("w")),
     ] {
         let mut catalog = freshet_plan::Catalog::default();
         let ddl = format!(
@@ -189,9 +189,12 @@ fn an_outdated_view_is_built_again_unless_that_loses_rows() {
         freshet_sql::define(&mut catalog, &parse(&ddl).unwrap()).unwrap();
         let (old, resume) = (*catalog.views.keys().next().unwrap(), parse("ALTER MATERIALIZED VIEW v RESUME").unwrap());
         catalog.outdated.insert(old);
-        assert_eq!(freshet_sql::define(&mut catalog, &resume).unwrap(), is_rebuilt);
+        // The gateway refuses the request unless these views' tables still have all their rows.
+        let defined = freshet_sql::define_request(&mut catalog.clone(), &resume, &Default::default()).unwrap();
+        assert_eq!(defined.history_at_stake.values().next().map(String::as_str), at_stake);
+        assert!(freshet_sql::define(&mut catalog, &resume).unwrap());
         let (&new, view) = catalog.views.iter().next().unwrap();
-        assert_eq!((catalog.is_outdated(new), view.columns.len()), (!is_rebuilt, 2));
+        assert_eq!((catalog.is_outdated(new), view.columns.len()), (false, 2));
         assert!(!freshet_sql::define(&mut catalog, &resume).unwrap());
     }
 }

@@ -7,11 +7,12 @@ from pathlib import Path
 import depot
 import harbor
 import midway
+import outdated
 import sources
 import unfinished
 from recording import Recording
 
-STORES = {store.__name__: store.record for store in (depot, harbor, midway, sources, unfinished)}
+STORES = {store.__name__: store.record for store in (depot, harbor, midway, outdated, sources, unfinished)}
 
 
 def main(binary: str, prefix: str, *names: str) -> None:

@@ -94,7 +94,7 @@ impl Killed {
         format!("{folder}/{:016}.{cluster}", number.parse::<u64>().unwrap() + distance)
     }
 
-    /// Does what a leader does to show that it is alive. An entry without records is the same in formats 2 and 3.
+    /// Does what a leader does to show that it is alive. An entry without records is the same in all released formats.
     fn append_entry(&self) {
         let (term, leader, nonce) = self.read(&self.newest_in("log/"));
         let entry = freshet_format3::log::Entry { term, leader, nonce, follows: Some(nonce), records: Vec::new() };
@@ -109,7 +109,7 @@ impl Killed {
 
     async fn prepare(&self) -> Result<Option<Upgrade>, ImportError> {
         let cache = self.0.path().join("no-cache");
-        Upgrade::prepare(self.store().to_str().unwrap(), |_| cache).await
+        Upgrade::prepare(self.store().to_str().unwrap(), &[], |_| cache).await
     }
 
     /// Runs a cluster on the store, with any caches that the killed one left, and checks all its answers.
@@ -119,6 +119,52 @@ impl Killed {
         steps::follow(self.0.path(), |layout| Layout { store: text(&self.store()), workers, environment, ..layout })
             .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_goes_on_with_every_operator() {
+    Killed::upgraded(4, "harbor").goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_goes_on_with_its_teams_twins_forks_schemas_and_event_time() {
+    Killed::upgraded(4, "depot").goes_on(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_goes_on_with_its_sources_and_sinks() {
+    Killed::upgraded(4, "sources").goes_on(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_goes_on_with_its_backfills() {
+    Killed::upgraded(4, "unfinished").goes_on(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_goes_on_from_a_backup() {
+    let it = Killed::copy(4, "harbor-backup");
+    succeeds(&mut it.freshet("restore --from backup --store store"));
+    it.goes_on(3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn format_4_goes_on_from_within_an_epoch() {
+    Killed::upgraded(4, "midway").goes_on(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outdated_view_is_read_only_once_it_has_been_built_again_or_accepted() {
+    let it = Killed::original(4, "outdated");
+    let before = it.files();
+    for command in ["upgrade --store store", "restore --from store --store restored"] {
+        let refusal = fails(&mut it.freshet(command));
+        assert!(refusal.contains("\"lasting\" is a view") && refusal.matches("\n- ").count() == 1, "{refusal}");
+    }
+    assert!(it.files() == before);
+    succeeds(&mut it.freshet("restore --from store --store restored --accept lasting"));
+    succeeds(&mut it.freshet("upgrade --store store --accept lasting"));
+    it.goes_on(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -266,6 +312,11 @@ async fn an_upgrade_of_format_3_can_be_interrupted_after_every_write() {
     interrupt_after_every_write(3).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_of_format_4_can_be_interrupted_after_every_write() {
+    interrupt_after_every_write(4).await;
+}
+
 async fn interrupt_after_every_write(format: Format) {
     // Each has a thread, since it blocks on files and commands, and the others' requests would time out meanwhile.
     let start = |writes| spawn_blocking(move || Handle::current().block_on(interrupt_after(format, writes)));
@@ -358,7 +409,7 @@ async fn an_upgrade_yields_to_a_coordinator_that_rests_but_not_to_another_cluste
 /// An interrupted backup leaves objects that are younger than the last snapshot.
 #[test]
 fn old_backup_is_refused() {
-    for format in [2, 3] {
+    for format in [2, 3, 4] {
         let it = Killed::copy(format, "harbor-backup");
         let object = fs::read_dir(it.0.path().join("backup/catalogs")).unwrap().next().unwrap().unwrap();
         let name = object.file_name().into_string().unwrap();
