@@ -36,15 +36,30 @@ pub async fn run(
     network: Network,
     clock: Clock,
     usage: fn(&Store) -> Usage,
-    shutdown: impl Future<Output = ()>,
+    shutdown: impl Future<Output = ()> + Send,
 ) {
+    boxed(config, store, network, clock, usage, shutdown.boxed()).await
+}
+
+/// Boxing the future has it compiled in this crate, beside the others, and not in each program that awaits it.
+#[inline(never)]
+fn boxed(
+    config: Config,
+    store: Store,
+    network: Network,
+    clock: Clock,
+    usage: fn(&Store) -> Usage,
+    shutdown: BoxFuture<'_, ()>,
+) -> BoxFuture<'_, ()> {
     let log = Log::new(store, config.log_block_entries);
     let mut node = Node { config, log, network, clock, usage };
-    tokio::select! {
-        biased;
-        () = shutdown => {}
-        () = node.live() => {}
-    }
+    Box::pin(async move {
+        tokio::select! {
+            biased;
+            () = shutdown => {}
+            () = node.live() => {}
+        }
+    })
 }
 
 struct Node {

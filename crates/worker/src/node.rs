@@ -15,6 +15,7 @@ use freshet_protocol::runs::RunError;
 use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -131,10 +132,32 @@ pub async fn run(
     store: Store,
     network: Network,
     compute: impl Compute + 'static,
-    shutdown: impl Future<Output = ()>,
+    shutdown: impl Future<Output = ()> + Send,
+) -> Exit {
+    boxed(config, store, network, Box::new(compute), shutdown.boxed()).await
+}
+
+/// Boxing the future has it compiled in this crate, beside the others, and not in each program that awaits it.
+#[inline(never)]
+fn boxed(
+    config: Config,
+    store: Store,
+    network: Network,
+    compute: Box<dyn Compute>,
+    shutdown: BoxFuture<'_, ()>,
+) -> BoxFuture<'_, Exit> {
+    work(config, store, network, compute, shutdown).boxed()
+}
+
+async fn work(
+    config: Config,
+    store: Store,
+    network: Network,
+    compute: Box<dyn Compute>,
+    shutdown: BoxFuture<'_, ()>,
 ) -> Exit {
     let mut leader = LeaderLink::new(store.clone());
-    let mut worker = Worker::new(config, store, network, Box::new(compute));
+    let mut worker = Worker::new(config, store, network, compute);
     let (mut pulse, mut leader_heard) = (Pulse::new(Instant::now()), Instant::now());
     let mut reported = Progress::default();
     let (mut shutdown, mut next_tick) = (pin!(shutdown.fuse()), pin!(sleep_until(pulse.due())));
