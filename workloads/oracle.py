@@ -20,6 +20,7 @@ import duckdb
 import pyarrow.parquet as pq
 
 # The benchmark compares no view of more rows than this, so one more row is enough to show that a view is too large.
+# It compares all rows of a built-in mix, whose folder has `whole_answers` in its workload.json.
 ROWS_MAX = 200_000
 NOW = "getvariable('now')::TIMESTAMP"
 
@@ -46,6 +47,10 @@ def in_order(files, columns, events_per_row, shift_ms):
     return " UNION ALL ".join(queries)
 
 
+def settings_of(folder):
+    return json.loads((folder / "workload.json").read_text()) if (folder / "workload.json").exists() else {}
+
+
 def load(db, folder, events, shift_ms):
     """Replaces each table of the schema by its rows. Those of an append-only table stay in their files."""
     schema = re.sub(r"--.*", "", (folder / "schema.sql").read_text(encoding="utf-8"))
@@ -53,8 +58,7 @@ def load(db, folder, events, shift_ms):
     db.execute(re.sub(r"(?is),\s*WATERMARK FOR [^,)]*|(?<=\))\s*WITH\s*\([^)]*\)(?=\s*;)", "", schema))
     # DuckDB keeps the case of a name that is not quoted, and PostgreSQL lowers it.
     tables = [name if f'"{name}"' in schema else name.lower() for name, in db.execute("SELECT table_name FROM duckdb_tables()").fetchall()]
-    settings = json.loads((folder / "workload.json").read_text()) if (folder / "workload.json").exists() else {}
-    all_events = settings.get("events") or sum(count_rows(files_of(folder / "data", table)) for table in tables)
+    all_events = settings_of(folder).get("events") or sum(count_rows(files_of(folder / "data", table)) for table in tables)
     for table in tables:
         described = db.execute(f'DESCRIBE "{table}"').fetchall()
         columns = [(name, kind) for name, kind, *_ in described]
@@ -98,11 +102,12 @@ def main():
         load(db, options.folder, options.events, options.shift_ms)
         statements = re.sub(r"(?i)\blocaltimestamp\b", NOW, (options.folder / "views.sql").read_text(encoding="utf-8"))
         db.execute(re.sub(r"(?i)\bMATERIALIZED\s+VIEW\b", "VIEW", statements))
+        limit = "ALL" if settings_of(options.folder).get("whole_answers") else ROWS_MAX + 1
         for view in options.views:
             if options.shift_ms is not None:
                 view, micros = view.rsplit("@", 1)
                 db.execute(f"SET VARIABLE now = make_timestamp({micros})")
-            rows = db.execute(f'SELECT * FROM "{view}" LIMIT {ROWS_MAX + 1}').fetchall()
+            rows = db.execute(f'SELECT * FROM "{view}" LIMIT {limit}').fetchall()
             print(json.dumps([view, [[as_json(value) for value in row] for row in rows]]), flush=True)
 
 

@@ -163,7 +163,7 @@ impl Source {
         views.into_iter().collect()
     }
 
-    /// The views for an oracle to recompute. Generated workloads have their own ways.
+    /// The views for an oracle to recompute. Those of a generated workload are chosen once its rows are counted.
     pub fn sample_of_views(&self, checks: &Checks) -> Vec<String> {
         match self {
             Source::Generated(_) => Vec::new(),

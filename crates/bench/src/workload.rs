@@ -26,7 +26,7 @@ pub trait Workload: Send + Sync {
 
     fn create_tables(&self) -> String;
 
-    /// Views that are not materialized, one statement a line. If `portable`, in SQL that a batch engine knows too.
+    /// Views that are not materialized, one statement a line. If `portable`, in SQL that the oracle knows too.
     fn create_building_blocks(&self, portable: bool) -> &'static str;
 
     fn views(&self) -> Vec<View>;
@@ -35,7 +35,7 @@ pub trait Workload: Send + Sync {
 
     fn rows(&self, table: usize, events: Range<u64>, share: Share) -> RecordBatch;
 
-    /// The answers of all views, if there is a shorter way to them than a batch engine.
+    /// The answers of all views, if there is a shorter way to them than an oracle.
     fn fold(&self, input: &Input) -> Option<Expected>;
 }
 

@@ -112,10 +112,7 @@ impl Folder {
 
     /// At most `count` views, evenly spread over all.
     pub fn sample_of_views(&self, count: Option<usize>) -> Vec<String> {
-        let total = self.views.len();
-        let wanted = count.unwrap_or(total).min(total);
-        let sample = self.views.iter().enumerate().filter(|(position, _)| position * wanted % total < wanted);
-        sample.map(|(_, name)| name.clone()).collect()
+        evenly_spread(&self.views, count.unwrap_or(usize::MAX))
     }
 
     pub fn has_rows(&self, table: &str) -> bool {
@@ -170,4 +167,11 @@ fn files_of(directory: &Path, table: &str) -> Result<Vec<PathBuf>> {
 fn open(path: &Path) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let open = || anyhow::Ok(ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?);
     open().with_context(|| format!("can't read {}", path.display()))
+}
+
+/// At most `count` of the names, evenly spread over all.
+pub fn evenly_spread(names: &[String], count: usize) -> Vec<String> {
+    let wanted = count.min(names.len());
+    let sample = names.iter().enumerate().filter(|(position, _)| position * wanted % names.len() < wanted);
+    sample.map(|(_, name)| name.clone()).collect()
 }

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use freshet_client::Row;
 use serde_json::Value;
 
-/// Floats are summed in different orders, and a batch engine cuts a quotient of decimals off after six digits.
+/// Floats are summed in different orders, and an oracle may give a quotient of decimals as a float.
 const RELATIVE_ERROR_MAX: f64 = 1e-9;
 const ABSOLUTE_ERROR_MAX: f64 = 1e-6;
 

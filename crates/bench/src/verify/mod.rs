@@ -1,10 +1,9 @@
 //! Checks the cluster's answers against a computation that shares no code with the engine.
 
-#[cfg(feature = "batch-engine")]
-mod batch;
 mod compare;
 mod fold;
 mod oracle;
+mod regenerate;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -32,7 +31,7 @@ pub struct Checks {
     /// Recompute at most this many views, evenly spread; 0 checks none [default: as many as is feasible]
     #[arg(long, value_name = "COUNT")]
     pub verify_views: Option<usize>,
-    /// The program that recomputes the views of a --workload, such as workloads/oracle
+    /// The program that recomputes the views of a --workload, of --mix bi or of Nexmark, such as workloads/oracle
     #[arg(long, value_name = "PROGRAM")]
     pub oracle: Option<PathBuf>,
 }
@@ -105,7 +104,7 @@ pub async fn judge(
 ) -> Result<Verdict> {
     let (method, expected) = match (&options.workload, &checks.oracle) {
         _ if checks.verify_views == Some(0) => ("nothing", Expected::new()),
-        (None, _) => expect(workload::choose(options)?, input, checks.verify_views).await?,
+        (None, _) => expect(workload::choose(options)?, input, checks).await?,
         (Some(_), None) => ("nothing (name an --oracle)", Expected::new()),
         (Some(_), Some(_)) if !is_complete => ("nothing (an oracle needs all events to be sent)", Expected::new()),
         (Some(folder), Some(program)) => ("the oracle", oracle::ask(program, folder, options, cluster).await?),
@@ -145,17 +144,13 @@ pub async fn judge(
     Ok(verdict)
 }
 
-async fn expect(
-    workload: Arc<dyn Workload>,
-    input: Input,
-    #[cfg_attr(not(feature = "batch-engine"), expect(unused_variables))] views_max: Option<usize>,
-) -> Result<(&'static str, Expected)> {
+async fn expect(workload: Arc<dyn Workload>, input: Input, checks: &Checks) -> Result<(&'static str, Expected)> {
     let (folding, folded) = (workload.clone(), input.clone());
     if let Some(expected) = tokio::task::spawn_blocking(move || folding.fold(&folded)).await? {
         return Ok(("a hand-written fold", expected));
     }
-    #[cfg(feature = "batch-engine")]
-    return Ok(("DataFusion's batch engine", batch::run(workload, input, views_max).await?));
-    #[cfg(not(feature = "batch-engine"))]
-    Ok(("nothing (this mix needs a build with `--features batch-engine`)", Expected::new()))
+    match &checks.oracle {
+        Some(program) => Ok(("the oracle", regenerate::expect(program, workload, input, checks.verify_views).await?)),
+        None => Ok(("nothing (name an --oracle)", Expected::new())),
+    }
 }

@@ -17,15 +17,23 @@ pub async fn ask(program: &Path, folder: &Path, options: &Options, cluster: &Obs
     let mut views = cluster.sample.clone();
     views.retain(|name| cluster.answers.contains_key(name));
     let events = schedule::phases(options).last().map_or(0, |phase| phase.events.end);
+    let Some(clock) = &cluster.wall_clock else { return run(program, folder, events, &views, &views).await };
+    views.retain(|name| clock.read_at.contains_key(name));
+    let mut arguments: Vec<_> = views.iter().map(|name| format!("{name}@{}", clock.read_at[name])).collect();
+    arguments.push(format!("--shift-ms={}", clock.shift_ms));
+    run(program, folder, events, &views, &arguments).await
+}
+
+/// The right rows of `views`, which `arguments` name to the program.
+pub async fn run(
+    program: &Path,
+    folder: &Path,
+    events: u64,
+    views: &[String],
+    arguments: &[String],
+) -> Result<Expected> {
     let mut command = Command::new(program);
-    command.arg(folder).arg(events.to_string()).stdout(Stdio::piped()).kill_on_drop(true);
-    if let Some(clock) = &cluster.wall_clock {
-        views.retain(|name| clock.read_at.contains_key(name));
-        command.args(views.iter().map(|name| format!("{name}@{}", clock.read_at[name])));
-        command.arg(format!("--shift-ms={}", clock.shift_ms));
-    } else {
-        command.args(&views);
-    }
+    command.arg(folder).arg(events.to_string()).args(arguments).stdout(Stdio::piped()).kill_on_drop(true);
     let running = command.spawn().with_context(|| format!("can't run {}", program.display()))?;
     let output = running.wait_with_output().await?;
     ensure!(output.status.success(), "{} failed ({})", program.display(), output.status);

@@ -20,13 +20,18 @@ fn what_an_overload_leaves_unsent_is_counted_and_the_rest_is_right() {
     assert!(report.contains("abandoned") && report.contains("right: 27 of 27 views"), "{report}");
 }
 
-/// One test, because the first use of `workloads/python` installs its packages.
+fn with_oracle(arguments: &str) -> Command {
+    let mut command = freshet(arguments);
+    command.arg("--oracle").arg(in_repository("workloads/oracle"));
+    command
+}
+
 #[test]
 fn workloads_in_folders_agree_with_duckdb() {
     let directory = tempfile::tempdir().unwrap();
     let bench = |folder: &str, options: &str| {
-        let mut command = freshet(&format!("bench --spawn --workers 2 --workload {folder} {options}"));
-        command.current_dir(&directory).arg("--oracle").arg(in_repository("workloads/oracle"));
+        let mut command = with_oracle(&format!("bench --spawn --workers 2 --workload {folder} {options}"));
+        command.current_dir(&directory);
         command
     };
     let run = |program: &str, arguments: &[&str]| {
@@ -81,18 +86,16 @@ async fn shards_make_one_run_and_a_wrong_row_fails_it() {
 }
 
 #[test]
-#[cfg(feature = "batch-engine")]
 fn nexmark_gives_the_batch_answers() {
     for query in (0..=9).chain([11]).chain(15..=20) {
         let options = format!("--mix nexmark-q{query} --rate max --events 20k --per-minute 5k --subscribers 2");
-        let report = succeeds(&mut freshet(&format!("bench --spawn --workers 2 {options}")));
+        let report = succeeds(&mut with_oracle(&format!("bench --spawn --workers 2 {options}")));
         assert!(report.contains("right: 1 of 1 views") && !report.contains("(0 rows)"), "{report}");
     }
 }
 
 #[test]
-#[cfg(feature = "batch-engine")]
 fn the_bi_mix_gives_the_batch_answers() {
-    let report = succeeds(&mut freshet("bench --spawn --mix bi --rate max --events 100k --verify-views 100"));
+    let report = succeeds(&mut with_oracle("bench --spawn --mix bi --rate max --events 100k --verify-views 100"));
     assert!(report.contains("right: 100 of 1200 views"), "{report}");
 }

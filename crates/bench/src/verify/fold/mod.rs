@@ -1,5 +1,5 @@
 //! The standard views, computed by hand in one parallel pass over the events. Memory does not grow with their number,
-//! so it can check a run of billions. A test holds it against the batch engine.
+//! so it can check a run of billions. A test holds it against the oracle.
 
 /// A row of anything that converts to a cell.
 macro_rules! row {
