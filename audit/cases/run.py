@@ -74,10 +74,14 @@ def main() -> int:
     parser.add_argument("wanted", nargs="*", metavar="ci | open | rest | CLASS | FILE | FILE.CASE", help="default: all")
     parser.add_argument("--bin", required=True, help="the freshet binary")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 4), help="cases at once")
+    parser.add_argument("--list", action="store_true", help="print their names, and run none")
     options, cases = parser.parse_args(), listed()
     if unknown := set(options.wanted) - {group for case in cases for group in case.groups()}:
         parser.error(f"not in list.txt: {', '.join(sorted(unknown))}")
     cases = [case for case in cases if not options.wanted or case.groups() & set(options.wanted)]
+    if options.list:
+        print(*cases, sep="\n")
+        return 0
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts = list(pool.map(lambda case: (case, *play(case, os.path.abspath(options.bin))), sorted(cases, key=Case.turn)))
     print(f"known issues, which are expected to fail: {dict(Counter(verdict for case, verdict, _ in verdicts if case.is_open))}")
