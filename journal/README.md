@@ -1090,3 +1090,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5000](5000-format-5.md) Format 5, and an import from three formats
 - [5001](5001-what-an-import-cannot-mend.md) What an import can't mend, it refuses
 - [5002](5002-a-query-reads-the-padding-too.md) A query reads a `bpchar`'s padding, as its view does
+- [5161](5161-a-name-that-went-with-its-schema.md) A name that went with its schema

@@ -17,6 +17,8 @@ use crate::{CutShort, Deferred, Delta, Shape, Snapshot};
 const PIECE_BYTES_MAX: usize = 32 * 1024;
 /// The error code for a subscriber who learns of a stop only after the `RESUME`.
 pub(crate) const VIEW_RESUMED: &str = "view_resumed";
+/// The code of the error with which a subscription ends if it can no longer follow a relation by an earlier name.
+pub(crate) const VIEW_RENAMED: &str = "view_renamed";
 
 pub struct Message {
     pub epoch: PublicEpoch,
@@ -231,6 +233,7 @@ impl Reason {
         let Reason::ViewFailed(failure) = self else { return json!(self.name()).to_string() };
         let hint = match &*failure.code {
             VIEW_RESUMED => "It is running again. Subscribe without `after`, to begin with a snapshot.",
+            VIEW_RENAMED => "It has not been dropped. Subscribe to it under its present name.",
             _ => failure.hint(),
         };
         let error = json!({"code": failure.code, "message": failure.message, "hint": hint});

@@ -16,7 +16,7 @@ use freshet_plan::{Catalog, Dropped, Relation};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 
-use crate::message::VIEW_RESUMED;
+use crate::message::{VIEW_RENAMED, VIEW_RESUMED};
 use crate::subscribe::Resolved;
 use crate::subscription::Followed;
 use crate::{InError, Interest, Reason, Refusal, Shared, Version};
@@ -160,6 +160,17 @@ impl Origin {
         Some(Failure::stopped(ViewId(0), VIEW_RESUMED, &message).into())
     }
 
+    /// Her `end`, if her request can't be resolved again because one of its names went with its schema.
+    fn lapse_of_name(&self, version: &Version) -> Option<Reason> {
+        let has_lapsed = |(name, relation, usage): &&(String, Relation, Usage)| {
+            let exists = version.catalog.defined_in(*relation).is_some() || version.catalog.has_lapsed(name);
+            *usage != Usage::Underlying && exists && usage.meaning(version, name).is_none()
+        };
+        let (name, ..) = self.relations.iter().find(has_lapsed)?;
+        let message = format!("\"{name}\" has been renamed, and can no longer be followed under that name");
+        Some(Failure::stopped(ViewId(0), VIEW_RENAMED, &message).into())
+    }
+
     pub fn set_members(&mut self, members: freshet_plan::Members) {
         self.has_new_members |= self.interest.planner.as_ref().is_some_and(|planner| planner.set_members(members));
     }
@@ -177,6 +188,9 @@ impl Origin {
         if are_unchanged && !self.has_new_members {
             self.note_checked(&version.catalog);
             return Renewal::Unchanged;
+        }
+        if let Some(reason) = self.lapse_of_name(&version) {
+            return Renewal::Ended(reason);
         }
         let was_dropped = |(name, relation, usage): &(String, Relation, Usage)| {
             let is_it = |dropped: &Dropped| Relation::View(dropped.id) == *relation && dropped.name == *name;

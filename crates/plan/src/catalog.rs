@@ -431,6 +431,15 @@ impl Catalog {
         self.pending.last().is_some_and(|pending| pending.version == self.version)
     }
 
+    /// Precedes a [vacated name](Catalog::vacated_names) whose schema has come or gone. No query follows the relation by
+    /// that name any more, but the name's next bearer must still have its history.
+    pub const LAPSED: char = '\0';
+
+    /// Whether a relation that still exists had this name until its schema came or went.
+    pub fn has_lapsed(&self, name: &str) -> bool {
+        self.vacated_names.contains_key(&format!("{}{name}", Catalog::LAPSED))
+    }
+
     /// Whether the relation can be found by its name, since it is neither staged nor [nameless](Definition::is_nameless).
     pub fn is_named(&self, relation: Relation) -> bool {
         !self.is_staged(relation) && self.defined_in(relation).is_some()

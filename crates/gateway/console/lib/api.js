@@ -30,14 +30,33 @@ export async function runSql(body) {
   return parseRows(await (await request(`v1/sql?request=${id}`, { method: "POST", body })).text());
 }
 
-/** As JSON.parse, but a number that it would alter stays raw JSON. Rounded, two keys could become one. */
+/**
+ * Turns each document or array in a row into `{ source }`, with its text. Parsed, it would lose the order of its keys and
+ * their repeats. Only a row is an array within an array.
+ */
+function withSources(text) {
+  const [open, parts] = [[], []];
+  let [copied, cell] = [0, null];
+  for (const { 0: token, index } of text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]/g)) {
+    if (token === "[" || token === "{") {
+      if (!cell && open.at(-1) === "[" && open.at(-2) === "[") cell = { start: index, depth: open.length };
+      open.push(token);
+    } else if (token.length === 1 && open.pop() && cell?.depth === open.length) {
+      parts.push(text.slice(copied, cell.start), JSON.stringify({ source: text.slice(cell.start, index + 1) }));
+      [copied, cell] = [index + 1, null];
+    }
+  }
+  return parts.join("") + text.slice(copied);
+}
+
+/** As JSON.parse, but a value that it would alter keeps its text. Rounded, two keys could become one. */
 export function parseRows(text) {
   const keep = (_, value, context) => {
     if (typeof value !== "number") return value;
     if (!JSON.rawJSON) throw new Refusal(400, { message: "This browser would round some of the numbers. Use a newer one." });
     return `${value}` === context.source ? value : JSON.rawJSON(context.source);
   };
-  return JSON.parse(text, /\d{16}|\d[.eE]|-0/.test(text) ? keep : undefined);
+  return JSON.parse(withSources(text), /\d{16}|\d[.eE]|-0/.test(text) ? keep : undefined);
 }
 
 /** The token goes as a subprotocol, since a WebSocket can have no header of ours. */

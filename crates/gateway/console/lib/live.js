@@ -15,7 +15,7 @@ const QUIET_MS_MAX = 3000;
 const SILENCE_MS_MAX = 5000;
 const PATIENCE_MS_MAX = 60_000;
 const RETRY_PAUSE_MS = 1000;
-const ENDINGS = { view_dropped: "dropped", view_failed: "stopped", unauthorized: "the token may no longer read this" };
+const ENDINGS = { view_dropped: "dropped", view_renamed: "renamed", view_failed: "stopped", unauthorized: "the token may no longer read this" };
 
 export class LiveViews {
   /** By name, `{ columns, key, entries }`. An entry is a row and the number of its copies. */
@@ -96,8 +96,9 @@ export class LiveViews {
     }
   }
 
-  #apply({ type, epoch, lag_ms, source_lag_ms = 0, views = {}, reason }) {
-    if (type === "end") return void Object.assign(this, { connected: false, ended: { code: reason, message: reason } });
+  #apply({ type, epoch, lag_ms, source_lag_ms = 0, views = {}, reason, error }) {
+    const code = error?.code === "view_renamed" ? error.code : reason;
+    if (type === "end") return void Object.assign(this, { connected: false, ended: { code, message: reason } });
     if (type === "snapshot") this.#awaitsSnapshot = false;
     if (type === "progress" && this.#awaitsSnapshot) return;
     if (type === "snapshot") this.errors.clear();

@@ -3,7 +3,10 @@
 export const isNumeric = ({ type }) => /^(smallint|integer|bigint|real|double precision|numeric[^[]*)$/.test(type);
 
 /** With every digit that the gateway sent. */
-export const textOf = (value) => (typeof value === "object" ? JSON.stringify(value) : String(value));
+export const textOf = (value) => (typeof value === "object" ? (value.source ?? JSON.stringify(value)) : String(value));
+
+/** A document that is only a string keeps its quotes, or `"123"` would look like the number. */
+export const shownText = (value, { type }) => (/^jsonb?$/.test(type) && typeof value === "string" ? JSON.stringify(value) : textOf(value));
 
 /** The nearest double, which is good for charts. */
 export const approximate = (value) => (typeof value === "number" ? value : Number(textOf(value)));
@@ -11,6 +14,7 @@ export const approximate = (value) => (typeof value === "number" ? value : Numbe
 /** A function that orders a column's values as SQL does. None of them may be NULL. */
 export function comparator(column) {
   if (isNumeric(column)) return compareNumbers;
+  if (/^(date|timestamp[^[]*)$/.test(column.type)) return compareTimes;
   const key = /^interval[^[]*$/.test(column.type) ? microseconds : textOf;
   return (a, b) => compare(key(a), key(b));
 }
@@ -25,6 +29,18 @@ function compareNumbers(a, b) {
   const [left, right] = [textOf(a), textOf(b)];
   const wholeDigits = (text) => (text.includes("Infinity") ? Infinity : text.split(".")[0].length);
   return (compare(wholeDigits(left), wholeDigits(right)) || compare(left, right)) * Math.sign(x);
+}
+
+function compareTimes(a, b) {
+  const [[yearOfA, restOfA], [yearOfB, restOfB]] = [yearAndRest(a), yearAndRest(b)];
+  return compare(yearOfA, yearOfB) || compare(restOfA, restOfB);
+}
+
+/** Of a date or a timestamp. Without its `Z`, the rest sorts as text. */
+function yearAndRest(text) {
+  if (text.endsWith("infinity")) return [text.startsWith("-") ? -Infinity : Infinity, ""];
+  const [, year, rest] = /^(\+?\d+)([-T:.\d]*)/.exec(text);
+  return [Number(year), rest];
 }
 
 /** As in PostgreSQL's comparisons, a month has 30 days. */

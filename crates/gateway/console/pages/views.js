@@ -87,14 +87,13 @@ function liveView(name, signal) {
   const totals = chart(compact);
   const trend = card(title, null, totals.element);
   const [notice, state] = [h("div"), h("div", { id: "state" })];
-  const plan = planCard(name);
+  const plan = planCard(() => followed()?.name ?? name);
   // The parameter `views` is a list, so it can't carry a name with a comma.
   const [names, queries] = name.includes(",") ? [[], { [name]: `TABLE ${quoted(name)}` }] : [[name], {}];
   const live = new LiveViews(names, signal, changed, queries);
-  // The view that last had the name. A subscription follows it through a rename.
-  let id = null;
   const named = () => cluster.catalog.views.find((it) => it.materialized && it.name === name);
-  const followed = () => named() ?? cluster.catalog.views.find((it) => it.id === id);
+  // A subscription follows its view through a rename.
+  const followed = () => named() ?? cluster.catalog.views.find((it) => it.materialized && it.former_names.includes(name));
   let [order, points, columns] = [null, [], null];
 
   function changed() {
@@ -129,8 +128,7 @@ function liveView(name, signal) {
   function draw() {
     drawState();
     const view = followed();
-    id = view?.id ?? id;
-    plan.draw(named());
+    plan.draw(view);
     patch(sql, view?.sql);
     patch(state, view?.state && stateBound(view.state));
     totals.draw(points);
@@ -139,12 +137,12 @@ function liveView(name, signal) {
 }
 
 /** The view's operators with their rows, CPU time and state. It is fetched on request, since every worker has to answer. */
-function planCard(name) {
+function planCard(presentName) {
   const plan = h("pre.scroll", { id: "plan" });
   let definition;
   async function analyze() {
     const asked = definition;
-    const reply = runSql(`EXPLAIN ANALYZE MATERIALIZED VIEW ${quoted(name)}`);
+    const reply = runSql(`EXPLAIN ANALYZE MATERIALIZED VIEW ${quoted(presentName())}`);
     const text = await reply.then(({ rows }) => rows.join("\n"), (error) => error.message);
     if (!asked || asked === definition) patch(plan, text);
   }

@@ -2,7 +2,7 @@
 
 import { bar, h } from "../lib/dom.js";
 import { grouped } from "../lib/format.js";
-import { approximate, comparator, isNumeric, textOf } from "../lib/values.js";
+import { approximate, comparator, isNumeric, shownText, textOf } from "../lib/values.js";
 
 /** The position of the column that a chart shows, or -1. */
 export const measureOf = ({ columns, key }) => columns.findLastIndex((it, at) => isNumeric(it) && !key?.includes(at));
@@ -27,7 +27,7 @@ export function table({ columns, key, rows }, { limit, order = null, reorder = n
   const cell = (value, at, row) => {
     if (value === null) return h(`td.faint.${kinds[at]}`, "NULL");
     if (at === measure) return h("td", bar(size(row) / greatest, withCommas(textOf(value))));
-    return h(`td.${kinds[at]}`, h("div.value", textOf(value)));
+    return h(`td.${kinds[at]}`, h("div.value", shownText(value, columns[at])));
   };
   const body = shown.map((row) => h("tr", row.map(cell)));
   return h("table", h("thead", h("tr", columns.map(heading))), h("tbody", body));

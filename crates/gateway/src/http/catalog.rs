@@ -1,11 +1,12 @@
 //! `GET /v1/catalog`: the tables and views that there are.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::State;
 use freshet_bounds::StateBounds;
-use freshet_plan::{Column, Relation, RowSecurity, Table};
+use freshet_plan::{Catalog, Column, Relation, RowSecurity, Table};
+use freshet_protocol::ViewId;
 use serde_json::{Value, json};
 
 use crate::{Gateway, Result};
@@ -23,6 +24,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let tables: Value = catalog.tables.values().map(table).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
     let mut bounds = Vec::from_iter(catalog.plans.by_team.values().map(|plan| StateBounds::new(catalog, &plan.graph)));
+    let mut former_names = former_names(catalog);
     let views = catalog.views.iter().filter(|(_, view)| view.index.is_none() && !view.definition.is_nameless).map(|(id, view)| {
         let coverage = status.coverage.iter().filter(|coverage| coverage.version == catalog.covers_as_of(catalog.original(*id)));
         let covers = coverage
@@ -32,6 +34,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
         json!({
             "id": id,
             "name": view.name,
+            "former_names": former_names.remove(id).unwrap_or_default(),
             "columns": columns(freshet_plan::visible(&view.columns)),
             "materialized": view.materialized.is_some(),
             "pools": catalog.serving_replicas(*id).iter().map(|replica| replica.team.pool()).collect::<BTreeSet<_>>(),
@@ -65,6 +68,20 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
         "policies": policies,
         "row_security": secured.map(|(name, _)| &**name).collect::<Value>(),
     })))
+}
+
+/// The names that each view has given up, as far as the catalog remembers them.
+fn former_names(catalog: &Catalog) -> BTreeMap<ViewId, BTreeSet<&str>> {
+    let mut names = BTreeMap::<_, BTreeSet<_>>::new();
+    for (name, former) in &catalog.former_names {
+        names.entry(former.view).or_default().insert(name.as_str());
+    }
+    for (name, (relation, _)) in &catalog.vacated_names {
+        if let Relation::View(view) = relation {
+            names.entry(*view).or_default().insert(name.trim_start_matches(Catalog::LAPSED));
+        }
+    }
+    names
 }
 
 pub(super) fn columns(columns: &[Column]) -> Value {

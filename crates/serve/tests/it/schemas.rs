@@ -201,3 +201,35 @@ async fn a_namesake_with_an_equal_plan_shares_the_history_and_outlives_its_origi
     assert_eq!(cluster.refusal(edited).await, "object_not_in_prerequisite_state");
     assert_eq!(cluster.select("TABLE prod.most", cluster.sql("TRUNCATE pings").await).await, json!([[null]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_relation_whose_name_went_with_its_schema_is_not_called_dropped() {
+    const RENAME: &str = "ALTER SCHEMA s RENAME TO z";
+    const MOVE: &str =
+        "CREATE SCHEMA z; ALTER TABLE s.t SET SCHEMA z; ALTER MATERIALIZED VIEW s.v SET SCHEMA z; DROP SCHEMA s";
+    const REPLACE: &str = "CREATE OR REPLACE MATERIALIZED VIEW z.v AS SELECT k + 1 AS k FROM z.t";
+    for (lapse, change, read, expected) in [
+        (RENAME, REPLACE, None, "view_renamed"),
+        (RENAME, REPLACE, Some("TABLE s.v"), "view_renamed"),
+        (RENAME, "TRUNCATE z.t", None, "view_renamed"),
+        (MOVE, REPLACE, None, "view_renamed"),
+        (RENAME, "DROP MATERIALIZED VIEW z.v", None, "view_dropped"),
+    ] {
+        let cluster = Cluster::start(
+            "CREATE SCHEMA s; CREATE TABLE s.t (k INT PRIMARY KEY); CREATE MATERIALIZED VIEW s.v AS SELECT k FROM s.t",
+        )
+        .await;
+        let mut screen = match read {
+            Some(query) => Subscription::new(cluster.client(1), &[""; 0]).query("q", query),
+            None => Subscription::new(cluster.client(1), &["s.v"]),
+        };
+        assert_eq!(news(&mut screen).await["type"], "snapshot");
+        cluster.sql(lapse).await;
+        cluster.sql(change).await;
+        let mut end = news(&mut screen).await;
+        while end["type"] != "end" {
+            end = news(&mut screen).await;
+        }
+        assert_eq!(*end["error"].get("code").unwrap_or(&end["reason"]), expected, "{lapse}; {change}: {end}");
+    }
+}

@@ -18,10 +18,6 @@ use crate::rel::Context;
 use crate::syntax::{RelationKind, identifier};
 use crate::{Condition, Error, Result};
 
-/// Precedes a [vacated name](Catalog::vacated_names) whose schema has come or gone. No query follows the view by that name
-/// any more, but the name's next bearer must still have the view's history.
-pub(super) const LAPSED: char = '\0';
-
 /// Whether a view's options have `history = 'discard'`, and its other options.
 pub fn split_option(options: &[SqlOption]) -> Result<(bool, Vec<SqlOption>)> {
     let (mut discards, mut others) = (false, Vec::new());
@@ -158,7 +154,7 @@ impl Definer<'_> {
         }
         // An earlier request may have vacated the name. Queries go by its next bearer, of whichever kind that is.
         for (name, (old, _)) in &before.vacated_names {
-            let name = name.trim_start_matches(LAPSED);
+            let name = name.trim_start_matches(Catalog::LAPSED);
             let (Relation::View(old), Some(&new)) = (*old, self.names.get(name)) else { continue };
             let read = after.relations_behind([new]);
             let lost = change.lost_pasts(old, new).into_iter().filter(|it| read.contains(&Relation::Table(*it)));

@@ -190,7 +190,7 @@ impl<'a> Definer<'a> {
         let Catalog { views, former_names, vacated_names, left_stopped, origins, enums, tables, .. } = self.catalog;
         let declared = || tables.values().flat_map(|table| table.declared.values());
         enums.retain(|hash, _| declared().any(|it| *it == freshet_plan::Declared::Enum(*hash)));
-        vacated_names.retain(|name, _| !self.names.contains_key(name.trim_start_matches(history::LAPSED)));
+        vacated_names.retain(|name, _| !self.names.contains_key(name.trim_start_matches(Catalog::LAPSED)));
         left_stopped.retain(|view, _| views.contains_key(view));
         origins.retain(|view, _| views.contains_key(view));
         former_names.retain(|name, _| !can_be_followed(views, self.names.get(name)));

@@ -3,7 +3,6 @@
 use freshet_plan::{Catalog, Commented, PUBLIC, Relation, RowSecurity};
 
 use super::Definer;
-use super::history::LAPSED;
 use super::table::position;
 use crate::error::refuse;
 use crate::syntax::{CommentTarget, RelationKind, SchemaStatement, name_in_schema, no_such_schema};
@@ -85,8 +84,9 @@ impl Definer<'_> {
     fn forget_names_within(&mut self, schema: &str) {
         self.catalog.former_names.retain(|name, _| !is_within(name, schema));
         let vacated = Vec::from_iter(self.catalog.vacated_names.extract_if(.., |name, _| is_within(name, schema)));
-        let of_views = vacated.into_iter().filter(|(_, (bearer, _))| matches!(bearer, Relation::View(_)));
-        self.catalog.vacated_names.extend(of_views.map(|(name, meaning)| (format!("{LAPSED}{name}"), meaning)));
+        let lapsed =
+            vacated.into_iter().map(|(name, meaning)| (format!("{}{name}", freshet_plan::Catalog::LAPSED), meaning));
+        self.catalog.vacated_names.extend(lapsed);
     }
 
     /// Each of these relations with the name that it would have in the schema.

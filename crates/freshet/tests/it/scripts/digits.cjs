@@ -6,6 +6,8 @@ const { visit } = require("./browser.cjs");
 const ASCENDING = {
   bigint: ["-9007199254740993", "-9007199254740992", "5", "9007199254740992", "9007199254740993", "99999999999999999", "100000000000000000"],
   numeric: ["-2", "0.10000000000000000001", "0.10000000000000000002", "0.10000000000000000003", "10"],
+  timestamptz: ["-infinity", "2027-01-04T08:00:00Z", "2027-01-04T08:00:00.5Z", "2027-01-04T08:00:00.55Z", "2027-01-04T08:00:01Z", "infinity"],
+  date: ["0001-01-01", "9999-12-31", "10000-01-01"],
   interval: ["-1 days -01:00:00", "-00:30:00", "09:00:00.5", "2 days", "100:00:00", "10 days", "1 mon", "1 year"],
 };
 
@@ -22,11 +24,17 @@ visit(async (page) => {
   await page.mouse.down({ clickCount: 2 });
   await page.mouse.up({ clickCount: 2 });
 
-  const doc = '{"id":9007199254740993,"all":[0.12345678901234567891,1.50],"text":"9007199254740993"}';
+  const doc = '{"id": 9007199254740993, "all": [0.12345678901234567891, 1.50], "text": "9007199254740993"}';
   await page.getByLabel("SQL").fill(`SELECT '${doc}'::jsonb AS doc, count(*) AS clicks FROM clicks`);
   await run.click();
   await page.locator("#result td").first().waitFor();
   assert.deepEqual(await page.locator("#result td").allTextContents(), [doc, "1"]);
+
+  const documents = [String.raw`{"b":1,  "10":2,"2":[{"]":"\\\"["}],"b":4}`, '"123"', "123", '[[{"2":1,"1":2}]]'];
+  await page.getByLabel("SQL").fill(`SELECT ${documents.map((text, at) => `'${text}'::json AS stored_${at}`)}`);
+  await run.click();
+  await page.locator("#result th", { hasText: "stored_0" }).waitFor();
+  assert.deepEqual(await page.locator("#result td").allTextContents(), documents);
 
   for (const [type, values] of Object.entries(ASCENDING)) {
     const rows = values.map((value) => `('${value}')`);

@@ -35,8 +35,15 @@ visit(async (page) => {
   await shows("#view pre", "min(n)");
   await sql("ALTER MATERIALIZED VIEW prod.totals RENAME TO least");
   await Promise.all([shows("#view", "renamed to prod.least"), shows("#view pre", "min(n)")]);
+  await sql("CREATE OR REPLACE MATERIALIZED VIEW prod.least AS SELECT min(n) + 1 AS next FROM t");
+  await Promise.all([shows("#view td", /^2025$/), shows("#view pre", "AS next"), shows("#view", "renamed to prod.least")]);
+  await click("button", "Analyze");
+  await shows("#plan", "min");
   await page.locator(".list a", { hasText: "a,b" }).click();
   await shows("#view td", /^20,240$/);
+  await sql("ALTER SCHEMA prod RENAME TO live");
+  await sql('CREATE OR REPLACE MATERIALIZED VIEW live."a,b" AS SELECT n * 20 FROM t');
+  await Promise.all([shows("#view .pill", /^renamed$/), shows("#view", "renamed to live.a,b")]);
 
   const text = `two  spaces\n${"and many words ".repeat(20)}end`;
   const held = new Promise((resolve) => page.route("**/v1/sql?*", resolve, { times: 1 }));
@@ -49,8 +56,8 @@ visit(async (page) => {
   assert.equal((await cell.innerText()).trim(), text);
   assert.ok(await cell.evaluate((it) => it.scrollWidth <= it.clientWidth));
 
-  await page.goto(`${origin}/#/views/prod.least`);
-  await shows("#view td", /^2024$/);
+  await page.goto(`${origin}/#/views/live.least`);
+  await shows("#view td", /^2025$/);
   await page.evaluate(() => delete JSON.rawJSON);
   await sql("INSERT INTO t VALUES (-9007199254740993)");
   await shows("#view .pill.bad", "This browser would round");
