@@ -24,8 +24,9 @@ from sinks import (
 # isort: split
 from screens import named_epochs
 
-TABLES = """DROP TABLE t CASCADE; CREATE TABLE t (id INT PRIMARY KEY, g INT, n INT, note INT) WITH (on_conflict = 'replace');
+POSTGRES_TABLES = """DROP TABLE t CASCADE; CREATE TABLE t (id INT PRIMARY KEY, g INT, n INT, note INT);
     CREATE TABLE d (id INT PRIMARY KEY, m INT); INSERT INTO d SELECT id, id FROM generate_series(0, 3) AS s(id)"""
+TABLES = f"{POSTGRES_TABLES}; ALTER TABLE t SET (on_conflict = 'replace')"
 # Each fails on a row with n = 0. The second query gives the values of its first column that such rows may put in doubt.
 BY_ID, BY_GROUP, ALL = "SELECT id FROM {t} WHERE n = 0", "SELECT g FROM {t} WHERE n = 0", "SELECT generate_series(0, 99) FROM {t} WHERE n = 0"
 VIEWS = {
@@ -86,7 +87,7 @@ def certain_events(views=VIEWS):
         history = write_at_random(cluster, random.Random(1))
         accept_all(cluster)
         values = ", ".join("({}, {}, {}, {}, {}::int)".format(epoch, *row) for epoch, rows in history for row in rows.values())
-        server.sql(f"CREATE TABLE t (); {TABLES}; CREATE TABLE history (epoch, id, g, n, note) AS VALUES {values}")
+        server.sql(f"CREATE TABLE t (); {POSTGRES_TABLES}; CREATE TABLE history (epoch, id, g, n, note) AS VALUES {values}")
 
         def answers(query, instead):
             t = f"(SELECT id, g, coalesce(nullif(n, 0), {instead}) AS n, note FROM history WHERE epoch = at) AS t"
