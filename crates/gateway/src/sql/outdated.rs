@@ -25,7 +25,7 @@ pub(crate) fn check_not_read(catalog: &Catalog, plan: &Plan) -> Result<()> {
         return Ok(());
     }
     let message = "it reads a view that an earlier release made, whose rows may be wrong until it has been built again";
-    Err(Error { sqlstate: "55000", ..Error::new(Kind::Invalid, "view_outdated", message) }
+    Err(Error::new(Kind::Unavailable, "view_outdated", message)
         .hint("Try again later. The status names the view, and says what to do if it stays so."))
 }
 

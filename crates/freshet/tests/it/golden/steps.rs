@@ -50,6 +50,8 @@ impl Visitor {
             let reply = request.timeout(WAIT_MAX).send().await.unwrap();
             let is_busy = [429, 503].contains(&reply.status().as_u16());
             let reply: Value = serde_json::from_str(&reply.text().await.unwrap()).unwrap();
+            // A step may expect this one.
+            let is_busy = is_busy && reply["error"]["code"] != "view_outdated";
             if !is_busy || !body.starts_with(['S', '{']) || began.elapsed() > WAIT_MAX {
                 self.epoch = self.epoch.max(reply["epoch"].as_u64().unwrap_or_default());
                 return reply;
