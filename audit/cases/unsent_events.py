@@ -1,11 +1,12 @@
 """Events that a sink does not get to send. CONTROL=1 leaves each trigger out."""
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from connectors_rig import Broker, Http, have_sent, sinks
 from libraries import dbt
-from rig import CONTROL, Cluster, bug, main, until
+from rig import CONTROL, WIDE_COLUMNS, Cluster, bug, main, until, wide_batch
 from screens_and_sinks import evidence, ids_sent, send_alerts, show_and_delete
 
 GREEDY = "SELECT id, length(string_agg(repeat('a', 500000) || i, '')) FROM t, generate_series(1, n) i GROUP BY id"
@@ -61,44 +62,184 @@ def wide_row_stops_kafka_sink_for_good():
         return not have_sent(c), f"the sink's problem is {sinks(c)['s']['problem']!r:.200}"
 
 
-def go_on(cluster):
-    """Accepts the epochs that the sink names, so that only missing alerts count, and no stall does."""
-    until(lambda: have_sent(cluster, 1) or "events may be missing" in str(sinks(cluster)), 90)
-    cluster.run("ALTER SINK s RESUME")
-    assert have_sent(cluster), sinks(cluster)
+def resize(cluster, worker, memory):
+    """Takes effect when the worker next starts."""
+    command = cluster.commands[worker]
+    command[command.index("--memory") + 1] = memory
+
+
+def awaits_replay(cluster):
+    """Waits until the sink either says that it needs larger workers, or has come past the trouble."""
+    told = lambda: "larger workers" in str(sinks(cluster)) or "events may be missing" in str(sinks(cluster))  # noqa: E731
+    assert until(lambda: told() or have_sent(cluster, 1), 120), sinks(cluster)
+
+
+def enlarge_and_go_on(cluster, worker):
+    """It accepts any epochs that the sink names, so that only missing alerts count, and no stall does."""
+    resize(cluster, worker, "1GiB")
+    cluster.restart(worker)
+    assert until(lambda: cluster.sql("ALTER SINK s RESUME") and have_sent(cluster, 3), 120), sinks(cluster)
 
 
 @bug
 def unrepeatable_epoch_is_netted():
     """A query shows an alert. Before the next checkpoint, its worker is replaced by one that is too small for that epoch."""
-    flags = {"coordinator": ["--checkpoint-interval", "20s"], "worker": ["--view-cpu-limit", "1h"]}
+    flags = {"coordinator": ["--checkpoint-interval", "10s"], "worker": ["--view-cpu-limit", "1h"]}
     with Http() as hook, Cluster(workers=1, flags=flags) as c:
         send_alerts(c, hook, f"AS {GREEDY}")
         c.run(f"INSERT INTO t VALUES (1, {1 if CONTROL else TOO_MANY})")
         assert c.run("SELECT id FROM alerts", timeout=60) == [[1]]
-        c.commands["w1"][c.commands["w1"].index("1GiB")] = "32MiB"
+        resize(c, "w1", "32MiB")
         c.restart("w1")
         until(lambda: CONTROL or c.status().get("stopped_views") or 1 in ids_sent(hook), 90)
         assert c.settles(60)
         c.run("DELETE FROM t"), c.run("ALTER MATERIALIZED VIEW alerts RESUME", timeout=90)
-        go_on(c)
-        return 1 not in ids_sent(hook), evidence(c, hook)
+        show_and_delete(c, 2)
+        awaits_replay(c)
+        enlarge_and_go_on(c, "w1")
+        return not {1, 2} <= set(ids_sent(hook)), evidence(c, hook)
+
+
+@bug
+def replaced_views_unrepeatable_epoch_is_netted():
+    """The same, but the view has been replaced by then, and all nodes restart, so that the leader knows of nothing that was shown."""
+    with Http() as hook, Cluster(workers=1, flags={"worker": ["--view-cpu-limit", "1h"]}) as c:
+        send_alerts(c, hook, f"AS {GREEDY}")
+        c.commands["c1"] += ["--checkpoint-interval", "1h"]
+        c.restart("c1")
+        assert c.settles(60)
+        show_and_delete(c, 1)
+        c.run(f"INSERT INTO t VALUES (2, {1 if CONTROL else TOO_MANY})")
+        assert c.run("SELECT id FROM alerts", timeout=60) == [[2]]
+        c.run("DELETE FROM t")
+        c.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, max(n) AS length FROM t GROUP BY id")
+        del c.commands["c1"][-2:]
+        resize(c, "w1", "32MiB")
+        c.restart()
+        assert c.settles(90)
+        show_and_delete(c, 3)
+        awaits_replay(c)
+        assert until(lambda: 1 in ids_sent(hook), 60), "an epoch that needs no replay is held back"
+        enlarge_and_go_on(c, "w1")
+        return ids_sent(hook) != [1, 2, 3], evidence(c, hook)
+
+
+@bug
+def slow_epoch_of_lost_leader_is_netted():
+    """An epoch that takes long is shown, and all nodes restart. At a stop, the new leader takes it for one that never ends."""
+    slow = "SELECT id FROM t WHERE length(translate(repeat('a', n), repeat('b', n), '')) = n"
+    with Http() as hook, Cluster(workers=1, flags={"worker": ["--view-cpu-limit", "1h"]}) as c:
+        c.add("worker", "a1", "--pool", "a")
+        assert c.settles(60)
+        send_alerts(c, hook, f"WITH (pool = 'a') AS {slow}")
+        c.commands["c1"] += ["--checkpoint-interval", "1h"]
+        c.restart("c1")
+        assert c.settles(60)
+        rows, took = 0, 0
+        while took < 15:
+            began = time.time()
+            c.run(f"INSERT INTO t SELECT generate_series({rows + 1}, {2 * rows + 1}), 30000", timeout=120)
+            rows = c.run("SELECT count(*) FROM alerts", timeout=120)[0][0]
+            took = time.time() - began
+        del c.commands["c1"][-2:]
+        c.restart(*(["c1"] if CONTROL else []))
+        assert until(lambda: c.sql("ALTER POOL a SET (max_lag = '1 second')")[0] == 200, 60)
+        until(lambda: rows in ids_sent(hook) or c.status().get("stopped_views"), 120)
+        c.run("ALTER POOL a SET (max_lag = '1 hour')"), c.run("DELETE FROM t")
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME", timeout=180)
+        assert have_sent(c, 180), sinks(c)
+        return rows not in ids_sent(hook), evidence(c, hook)
+
+
+def add_pools(cluster, *flags_of_a, memory_of_b="1GiB"):
+    cluster.add("worker", "a1", "--pool", "a", *([] if CONTROL else flags_of_a))
+    cluster.add("worker", "b1", "--pool", "b", "--memory", memory_of_b)
+    assert cluster.settles(60)
 
 
 @bug
 def smaller_pool_stops_sinks_view_alone():
     """A view is in two pools, and a row is too large for the one that has its sink. The other goes on showing alerts."""
     with Http() as hook, Cluster(workers=1) as c:
-        c.add("worker", "a1", "--pool", "a", "--memory", "1GiB" if CONTROL else "32MiB"), c.add("worker", "b1", "--pool", "b")
-        assert c.settles(60)
+        add_pools(c, "--memory", "32MiB")
         send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
         c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
         assert CONTROL or until(lambda: "stopping a view" in c.log("c1"), 90)
         show_and_delete(c, 1, 2, 3)
         c.run("DELETE FROM t")
         c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
-        go_on(c)
-        return not {1, 2, 3} <= set(ids_sent(hook)), evidence(c, hook)
+        show_and_delete(c, 4)
+        awaits_replay(c)
+        enlarge_and_go_on(c, "a1")
+        return ids_sent(hook) != [50, 1, 2, 3, 4], evidence(c, hook)
+
+
+@bug
+def smaller_pool_cannot_build_sinks_view():
+    """The same, but the view is resumed while the row is still there, so that only the other pool gets through the backfill."""
+    with Http() as hook, Cluster(workers=1) as c:
+        add_pools(c, "--memory", "32MiB")
+        send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
+        c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
+        assert CONTROL or until(lambda: "stopping a view" in c.log("c1"), 90)
+        show_and_delete(c, 1)
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=120)
+        show_and_delete(c, 2, 3)
+        awaits_replay(c)
+        enlarge_and_go_on(c, "a1")
+        return ids_sent(hook) != [50, 1, 2, 3], evidence(c, hook)
+
+
+@bug
+def discarded_replay_keeps_its_fork():
+    """A sink that is told to give up its replay goes on, and the fork for which the log was kept is closed."""
+    with Http() as hook, Cluster(workers=1) as c:
+        add_pools(c, "--memory", "32MiB")
+        send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
+        c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
+        show_and_delete(c, 1)
+        awaits_replay(c)
+        c.run("DELETE FROM t")
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
+        c.run("ALTER SINK s RESUME FROM NOW", timeout=90)
+        show_and_delete(c, 2)
+        is_well = until(lambda: 2 in ids_sent(hook) and not any("/f" in team["name"] for team in c.status()["teams"]), 120)
+        return not is_well, f"{evidence(c, hook)}; the teams are {[team['name'] for team in c.status()['teams']]}"
+
+
+@bug
+def smaller_pool_stops_sinks_table_alone():
+    """The same, if it is the view's table that the sink's pool can't keep up."""
+    with Http() as hook, Cluster(workers=1) as c:
+        add_pools(c, "--memory", "32MiB", "--cache-size", "32MiB")
+        c.run(f"CREATE TABLE t ({WIDE_COLUMNS}); CREATE MATERIALIZED VIEW alerts WITH (pool = 'a, b') AS SELECT id, n FROM t WHERE id < 100")
+        c.run(f"CREATE SINK s FROM alerts WITH (webhook_url = '{hook.url}')")
+        assert have_sent(c)
+        assert c.ask("POST", "/v1/tables/t/rows", wide_batch(first=100), "text/csv", timeout=120)[0] == 200
+        assert CONTROL or until(lambda: "stopping a table" in c.log("c1"), 120)
+        show_and_delete(c, 1, 2, 3)
+        assert CONTROL or until(lambda: "larger workers" in str(sinks(c)), 60), sinks(c)
+        CONTROL or c.give_disk("a1")
+        enlarge_and_go_on(c, "a1")
+        c.run("ALTER TABLE t RESUME", timeout=120)
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
+        show_and_delete(c, 4)
+        assert until(lambda: c.sql("ALTER SINK s RESUME") and have_sent(c, 3), 120), sinks(c)
+        return ids_sent(hook) != [1, 2, 3, 4], evidence(c, hook)
+
+
+@bug
+def sink_awaits_epoch_that_no_pool_has_shown():
+    """If the row is too large for both pools, nothing is owed, and the sink must not wait for larger workers."""
+    with Http() as hook, Cluster(workers=1) as c:
+        add_pools(c, "--memory", "32MiB", memory_of_b="1GiB" if CONTROL else "32MiB")
+        send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
+        c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
+        assert CONTROL or until(lambda: c.status().get("stopped_views"), 120), c.status()
+        c.run("DELETE FROM t")
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
+        show_and_delete(c, 1)
+        return not until(lambda: c.sql("ALTER SINK s RESUME") and 1 in ids_sent(hook), 90), evidence(c, hook)
 
 
 @bug

@@ -57,13 +57,22 @@ fn cast_json_in_policies(catalog: &mut Catalog) {
 }
 
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
-    let tree = Tree::of(old);
+    let mut tree = Tree::of(old);
+    tree.edit("TeamRules", |rules| rules.add("for_events", freshet_protocol::ViewSet::default()))?;
     let mut ledger: Ledger = tree.into_type()?;
     // An earlier release may have sent other rows for an epoch, or spelled their keys otherwise.
     if let Some(newest) = ledger.recent.back() {
         ledger.disowned.add(&Disowned::up_to(newest.epoch));
     }
     Ok(ledger)
+}
+
+/// Fills in what follows from the catalog that is in effect.
+pub fn complete_ledger(ledger: &mut Ledger, catalog: &Catalog) {
+    for rules in &mut ledger.team_rules {
+        rules.for_events = catalog.needed_for_events(&rules.name);
+        rules.outlasting = catalog.outlasting_views(&rules.name);
+    }
 }
 
 pub fn page(old: &old::epochs::Page) -> Result<Page> {

@@ -115,6 +115,7 @@ async fn rewrite_from<L: OldLedger>(
     if format < Earlier::Four {
         from_format_3::complete_ledger(&mut ledger, &newest);
     }
+    convert::complete_ledger(&mut ledger, &newest);
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }
 

@@ -19,14 +19,28 @@ pub struct Sinks {
 }
 
 impl crate::Catalog {
+    /// As [`freshet_protocol::gateway::TeamRules::for_events`].
+    pub fn needed_for_events(&self, team: &TeamId) -> ViewSet {
+        self.numbers_behind(self.sinks.of_events_in(team))
+    }
+
     /// As [`freshet_protocol::gateway::TeamRules::outlasting`].
     pub fn outlasting_views(&self, team: &TeamId) -> ViewSet {
-        let is_kept_here = |sink: &&Sink| sink.run.is_ok() && TeamId::first(&sink.pool) == *team;
-        let of_events = self.sinks.by_name.values().filter(is_kept_here).filter(|sink| !sink.settings.is_keyed());
-        let is_elsewhere = |it: &&SinkView| self.replicas(it.view).iter().any(|other| other.team.pool() != team.pool());
-        let shown = of_events.flat_map(|sink| &sink.views).filter(is_elsewhere).map(|it| Relation::View(it.view));
-        let behind = self.relations_behind(shown).into_iter();
-        behind.filter_map(|relation| if let Relation::View(view) = relation { Some(view) } else { None }).collect()
+        self.numbers_behind(self.sinks.of_events_in(team).filter(|view| self.is_shared_with_other_pool(*view, team)))
+    }
+
+    /// Whether both this team and another pool compute the view.
+    pub fn is_shared_with_other_pool(&self, view: ViewId, team: &TeamId) -> bool {
+        let replicas = self.replicas(view);
+        replicas.iter().any(|it| it.team == *team) && replicas.iter().any(|it| it.team.pool() != team.pool())
+    }
+
+    fn numbers_behind(&self, views: impl Iterator<Item = ViewId>) -> ViewSet {
+        let number = |relation| match relation {
+            Relation::View(view) => view,
+            Relation::Table(table) => ViewId(table.0),
+        };
+        self.relations_behind(views.map(Relation::View)).into_iter().map(number).collect()
     }
 
     /// Makes the sinks this cluster's, and halts them if they were another's. Tells whether it has halted any.
@@ -73,6 +87,15 @@ impl Sinks {
     pub fn followed(&self) -> impl Iterator<Item = (&SinkRun, &SinkView)> {
         let running = self.by_name.values().filter_map(|sink| Some((sink.run.as_ref().ok()?, &sink.views)));
         running.flat_map(|(run, views)| views.iter().map(move |view| (run, view)))
+    }
+
+    /// The views that sinks of events follow, and whose backlogs this team keeps.
+    pub fn of_events_in(&self, team: &TeamId) -> impl Iterator<Item = ViewId> {
+        let of_events = self.by_name.values().filter(|sink| sink.run.is_ok() && !sink.settings.is_keyed());
+        of_events.flat_map(move |sink| {
+            let is_here = move |it: &&SinkView| TeamId::first(&sink.pool) == *team || it.forks.contains_key(team);
+            sink.views.iter().filter(is_here).map(|followed| followed.view)
+        })
     }
 
     /// Whether this is the first team of a running sink's pool.

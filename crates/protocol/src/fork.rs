@@ -27,12 +27,15 @@ pub struct Fork {
     pub cause: ForkCause,
 }
 
-/// What the views took too much of, in one epoch.
+/// What the views took too much of in one epoch, or what else the fork is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ForkCause {
     Cpu,
     Memory,
+    /// The parent can't compute epochs that screens may have shown, and a sink of events is owed those. The fork's views may
+    /// then be stopped or dropped, and a table's number among them stands for its readers that such sinks need.
+    Replay,
 }
 
 impl ForkCause {
@@ -41,6 +44,7 @@ impl ForkCause {
         match self {
             ForkCause::Cpu => "cpu",
             ForkCause::Memory => "memory",
+            ForkCause::Replay => "replay",
         }
     }
 }

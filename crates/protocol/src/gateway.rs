@@ -269,7 +269,9 @@ pub struct TeamRules {
     /// Whether it is a fork that may compute several epochs as one.
     pub may_skip: bool,
     pub owed_to_sinks: crate::backlog::OwedToSinks,
-    /// The views that `max_lag` does not stop, because another pool shows epochs of theirs that a sink needs from this one.
+    /// The views that its sinks of events follow, and all views and tables behind those. A table goes by its own number.
+    pub for_events: ViewSet,
+    /// Those of them that it computes for a view which another pool shows too. Not even `max_lag` stops them while that goes on.
     pub outlasting: ViewSet,
 }
 

@@ -286,7 +286,7 @@ pub struct Failure {
 }
 
 impl Failure {
-    const ELSEWHERE: &str = "view_in_other_pool";
+    pub const ELSEWHERE: &str = "view_in_other_pool";
     /// A team's answer for a view that exists, and that it does not compute. No client sees it.
     pub fn elsewhere(view: ViewId) -> Failure {
         Failure::stopped(view, Failure::ELSEWHERE, "the view is in another pool")

@@ -150,6 +150,11 @@ pub struct TwinStatus {
 }
 
 impl TeamStatus {
+    /// Whether it is a fork with the cause [`Replay`](crate::fork::ForkCause::Replay).
+    pub fn is_replay(&self) -> bool {
+        self.fork.as_ref().is_some_and(|fork| fork.cause == crate::fork::ForkCause::Replay)
+    }
+
     /// A pool as the sum of its teams, under its own name. `None` if it is not open.
     pub fn of_pool(teams: &[TeamStatus], pool: &str) -> Option<TeamStatus> {
         let first = teams.iter().find(|team| team.name.as_str() == pool)?;

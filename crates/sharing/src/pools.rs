@@ -40,7 +40,9 @@ pub fn update_teams(
     let mut loans = Loans::new(old, kept, &stopped);
     place_views(old, new, &mut loans)?;
     let replicas = [old, &*new].into_iter().flat_map(|catalog| catalog.pools.replicas.values().flatten());
-    let teams: BTreeSet<TeamId> = replicas.map(|replica| replica.team.clone()).chain([TeamId::default()]).collect();
+    let mut teams: BTreeSet<TeamId> = replicas.map(|replica| replica.team.clone()).chain([TeamId::default()]).collect();
+    // A fork that only replays epochs for sinks may be adopted without any view.
+    teams.extend(new.sinks.forks().filter(|fork| old.pools.teams.ancestor(fork) != **fork).cloned());
     // A replan is cancelled in all teams at once, so no other build may have begun before it or with it.
     let is_new = |id: &ViewId| new.replicas(*id).iter().any(|replica| replica.since == new.version);
     let may_replan = !new.views.keys().any(is_new)
@@ -66,7 +68,7 @@ pub fn update_teams(
         (plans.next_node, new.replan) = (after.graph.next, after.definitions.replan);
         if after.graph.nodes.is_empty() && !team.is_default() {
             // It has nothing left to build.
-            change = if is_building(&team) { BuildChange::Cancel } else { BuildChange::Keep };
+            change = if is_building(&ancestor) { BuildChange::Cancel } else { BuildChange::Keep };
         } else {
             let plan = TeamPlan { graph: after.graph, build: after.build };
             if let Some(split_off) = new.pools.teams.by_id.get_mut(&team).filter(|_| ancestor != team) {
@@ -112,7 +114,10 @@ fn describe_forgetful(catalog: &Catalog, view: ViewId, team: &TeamId) -> Option<
 fn rules(catalog: &Catalog) -> Vec<TeamRules> {
     // For each team its views, and whether another team serves one that it serves too.
     let mut teams: BTreeMap<TeamId, (Vec<ViewId>, bool)> = BTreeMap::new();
-    let first_teams = catalog.pools.settings.keys().map(|pool| TeamId::first(pool)).chain([TeamId::default()]);
+    // A first team keeps its backlogs even while all of its views are in forks.
+    let of_sinks = catalog.sinks.by_name.values().filter(|sink| sink.run.is_ok()).map(|sink| &sink.pool);
+    let first_teams =
+        catalog.pools.settings.keys().chain(of_sinks).map(|pool| TeamId::first(pool)).chain([TeamId::default()]);
     for team in first_teams.chain(catalog.sinks.forks().cloned()) {
         teams.entry(team).or_default();
     }
@@ -132,6 +137,7 @@ fn rules(catalog: &Catalog) -> Vec<TeamRules> {
         forgetful: views.iter().filter_map(|view| describe_forgetful(catalog, *view, &name)).collect(),
         may_skip: may_skip(catalog, &name, &views),
         owed_to_sinks: owed_to_sinks(catalog, &name),
+        for_events: catalog.needed_for_events(&name),
         outlasting: catalog.outlasting_views(&name),
         views: views.into_iter().collect(),
         replicates,

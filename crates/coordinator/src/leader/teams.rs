@@ -31,6 +31,9 @@ const STARTING_PATIENCE: Duration = Duration::from_secs(10);
 /// A fork is not blamed for standing still while its trunk has finished no epoch for this long.
 const HINDERED_AFTER: Duration = Duration::from_secs(1);
 
+/// A build that another pool's waits for no longer keeps the pace of a team that has finished no epoch for this long.
+const AWAITED_BUILD_STALL_MAX: Duration = Duration::from_secs(10);
+
 /// A team that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
 const STAND_IN_MAX: Duration = Duration::from_secs(3);
 
@@ -99,12 +102,17 @@ impl Leader {
             crew.dispatch(&ledger);
             crew.note_shown(now, &ledger);
         }
+        self.follow_other_pools();
         self.follow_laggards(now);
         let mut builders = std::mem::take(&mut self.sealer.builders);
         for first in self.crews.values().filter(|crew| crew.id.twin == Twin::A) {
             let (ledger, crew) = (self.ledger.replica(&first.id), self.foremost(now, first));
             let (builder, admission) = (builders.of(&crew.id.team), &crew.admission);
-            let paces = ledger.paces_build();
+            // Its steps only have to be in the log, from which the team computes them when it can.
+            let is_stuck =
+                first.steering.shown.suspension.is_some() || admission.standstill(now) > AWAITED_BUILD_STALL_MAX;
+            let holds_up_screens = || ledger.builds.keys().any(|other| ledger.shows_events_of(other, &crew.id.team));
+            let paces = ledger.paces_build() && !(is_stuck && holds_up_screens());
             builder.observe(now, if paces { admission.computed() } else { ledger.sealed().epoch });
             builder.note_checkpoint(if paces { ledger.checkpoint.epoch } else { ledger.sealed().epoch });
             if !ledger.is_building() {
@@ -123,6 +131,16 @@ impl Leader {
         let replicas = self.crews.values().filter(replicates);
         self.sealer.replica_computed = replicas.map(|crew| crew.admission.computed()).max().unwrap_or_default();
         self.sealer.default_computed = self.foremost(now, self.default_crew()).admission.computed();
+    }
+
+    /// Tells each team which epochs other pools have shown of the views that its sinks need.
+    fn follow_other_pools(&mut self) {
+        for ledger in self.ledger.replicas() {
+            let Some(crew) = self.crews.get_mut(ledger.id) else { continue };
+            let mut elsewhere = std::mem::take(&mut crew.steering.shown.elsewhere);
+            elsewhere.observe(&ledger, |other| self.crews.get(other).map(|crew| crew.furthest).unwrap_or_default());
+            self.crews.get_mut(ledger.id).expect("it was just found").steering.shown.elsewhere = elsewhere;
+        }
     }
 
     /// Notes how the teams get on that may fall behind, and what the forks among them ask of the producers.
@@ -341,8 +359,10 @@ impl Leader {
             settings.max_lag
         );
         let stopped = views.into_iter().map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect();
+        let shown = &crew.steering.shown;
         Some(match has_backlogs {
-            true => ReplicaRecord::Reopened(stopped, crew.steering.shown.first_unshown()),
+            true if ledger.is_replay() => ReplicaRecord::Reopened(stopped, ledger.sealed().epoch.next()),
+            true => ReplicaRecord::Reopened(stopped, shown.first_unshown().max(shown.elsewhere.of_ended().next())),
             false => ReplicaRecord::Opened(stopped),
         })
     }

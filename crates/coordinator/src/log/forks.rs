@@ -7,6 +7,7 @@ use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::gateway::TeamRules;
 use freshet_protocol::results::Failure;
+use freshet_protocol::stop::Onset;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{CatalogRef, Epoch, Generation, TeamId, ViewId};
 
@@ -17,6 +18,11 @@ impl ReplicaLedger<'_> {
     /// Whether it is a fork that no catalog has had yet.
     pub fn is_unadopted(&self) -> bool {
         self.state.fork.as_ref().is_some_and(|(_, version)| *version == self.sealed().catalog.version)
+    }
+
+    /// Whether it is a fork for the epochs that its parent owed to sinks of events.
+    pub fn is_replay(&self) -> bool {
+        self.state.fork.as_ref().is_some_and(|(fork, _)| fork.cause == ForkCause::Replay)
     }
 
     /// The views that a statement has taken from this fork, and that it may still be computing for their sinks.
@@ -52,10 +58,15 @@ impl Ledger {
     /// Opens a fork as a copy of its parent at that one's checkpoint, without members.
     pub(super) fn open_fork(&mut self, parent: &Replica, generation: Generation, fork: &Fork) {
         let of_parent = self.replica(parent).state;
-        let members = Members {
-            is_frugal: fork.cause == ForkCause::Memory || of_parent.members.is_frugal,
+        let mut members = Members {
+            is_frugal: fork.cause != ForkCause::Cpu || of_parent.members.is_frugal,
             ..of_parent.members.vacated()
         };
+        if fork.cause == ForkCause::Replay {
+            // A stop that has yet to take effect would have the fork hold the table's input, for as long as it is suspended.
+            let (first, since) = (of_parent.checkpoint.epoch.next(), &members.stopped_since);
+            members.stopped_tables.retain(|stop| !since.spares(ViewId(stop.table.0), first));
+        }
         let state = ReplicaState {
             opened: self.next_entry,
             forked: of_parent.checkpoint.epoch,
@@ -87,7 +98,9 @@ impl Ledger {
             let fork = self.replicas.0.get_mut(&id).expect("it was just listed");
             let members = Arc::make_mut(&mut fork.members);
             fork.emptied = catalog.since;
-            if (fork.checkpoint.catalog.version, fork.checkpoint.built) == (last, last) {
+            // The new plan leaves out the stopped views, which a replay has yet to compute.
+            let is_replay = fork.fork.as_ref().is_some_and(|(fork, _)| fork.cause == ForkCause::Replay);
+            if !is_replay && (fork.checkpoint.catalog.version, fork.checkpoint.built) == (last, last) {
                 // As in a split, it runs all its epochs under the new catalog, and so never loads the other views' state.
                 let checkpoint = Arc::make_mut(&mut fork.checkpoint);
                 (checkpoint.catalog, checkpoint.built) = (catalog, catalog.version);
@@ -97,6 +110,9 @@ impl Ledger {
                 let others = Vec::from_iter(others.map(Failure::elsewhere));
                 fork.dropped.extend(of_parent.difference(&own).map(|view| (catalog.since, view)));
                 members.stopped_since.add(&others, &[], last);
+                for other in others.iter().filter(|_| is_replay) {
+                    members.stopped_since.defer(other.view, Onset { catalog: last, epoch: catalog.since });
+                }
                 members.stopped.extend(others);
                 members.stopped.sort_by_key(|stop| stop.view);
             }

@@ -128,9 +128,11 @@ impl Builders {
             }
             steps.insert(team, (step, build));
         }
-        let unfinished: Vec<_> = steps.values().filter(|(step, _)| !step.last).map(|(step, _)| step.version).collect();
-        for (step, build) in steps.values_mut() {
-            step.last &= !(build.ends_with_others && unfinished.contains(&build.version));
+        let unfinished = steps.iter().filter(|(_, (step, _))| !step.last);
+        let unfinished = Vec::from_iter(unfinished.map(|(team, (step, _))| (team.clone(), step.version)));
+        for (team, (step, build)) in &mut steps {
+            let mut others = unfinished.iter().filter(|(_, version)| *version == build.version);
+            step.last &= !others.any(|(other, _)| build.ends_with_others || ledger.shows_events_of(team, other));
         }
         steps
     }

@@ -28,8 +28,9 @@ impl Remedy {
     /// What has the parent leave the views out, and tell gateways to look for them elsewhere.
     pub fn stops(&self) -> Vec<Failure> {
         match self {
+            // The stops that it is a remedy for stay.
+            Remedy::Fork(Fork { cause: ForkCause::Replay, .. }) | Remedy::Frugality => Vec::new(),
             Remedy::Fork(fork) => fork.views.iter().copied().map(Failure::elsewhere).collect(),
-            Remedy::Frugality => Vec::new(),
         }
     }
 }
@@ -40,6 +41,7 @@ pub fn decide(requests: &[&Fork], ledger: &ReplicaLedger, stops: &mut Stops) {
     let mut views: BTreeSet<ViewId> = requests.iter().flat_map(|fork| &fork.views).copied().collect();
     views.retain(|view| stops.views.iter().all(|stop| stop.view != *view));
     let reason = if cause == ForkCause::Memory { OUT_OF_MEMORY } else { NO_FORK_LEFT };
+    stops.lacks_memory |= cause == ForkCause::Memory;
     // Nobody has asked for a replan, or for pairs that no view wants, so those are simply given up.
     let unwanted = views.extract_if(.., |view| view.is_replan() || view.is_narrowing());
     stops.add(&Culprit::Views(unwanted.collect()), reason);

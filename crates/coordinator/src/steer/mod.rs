@@ -6,10 +6,12 @@
 
 mod assign;
 mod dealer;
+mod elsewhere;
 mod failure;
 mod forking;
 mod mirrors;
 mod moving;
+mod owed;
 mod parts;
 mod preloads;
 mod replay;
@@ -31,8 +33,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::control::{Identity, Order, SaveOrder};
+use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Epoch, Generation, Name, Term, ViewId};
+use freshet_protocol::{Epoch, Generation, Name, Term};
 use tokio::time::Instant;
 
 pub use assign::assignment;
@@ -53,6 +56,7 @@ use failure::{Diagnosis, Doctor};
 use forking::Remedy;
 use mirrors::Mirrors;
 use moving::{Move, Preload};
+use owed::Verdict;
 use preloads::Preloads;
 use replay::ReplayCost;
 use shown::Shown;
@@ -264,6 +268,10 @@ impl Steering {
         admission: &Admission,
         unused: Generation,
     ) -> Vec<ReplicaRecord> {
+        if self.shown.stays_suspended(now, &self.roster, ledger) {
+            self.roster.dismiss(ledger.members, false);
+            return Vec::new();
+        }
         // A backlog that a new generation is working off says nothing about who is slow.
         let backlog_age = if self.catch_up.is_some() { Duration::ZERO } else { admission.backlog_age(now) };
         // A fork's low priority makes any worker seem slow.
@@ -289,7 +297,7 @@ impl Steering {
             catalog: ledger.catalog_after(admission.computed()),
             epoch: self.shown.unfinished,
             furthest: admission.furthest(),
-            hopeless: self.shown.hopeless_epoch(now),
+            hopeless: self.shown.hopeless_epoch(now, ledger),
             is_endless: self.stands_still,
         };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
@@ -298,20 +306,23 @@ impl Steering {
                 if let Some(moving) = &self.moving {
                     moving.complete_with(now, &self.roster, ledger.members, &mut workers);
                 }
+                if self.shown.secure(&mut stops, ledger) == Verdict::Suspend {
+                    tracing::warn!(team = %ledger.id, "suspending a fork that can't compute what a sink is owed");
+                    records.push(ReplicaRecord::Reopened(Vec::new(), ledger.sealed().epoch.next()));
+                    return records;
+                }
                 for failure in &stops.views {
                     tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                 }
-                // A sink is not to get any more of a view whose changes are in doubt.
-                let sound = stops
-                    .views
-                    .iter()
-                    .filter(|stop| stop.code != freshet_protocol::results::Failure::REPLICAS_DISAGREE);
-                let views = sound.map(|stop| stop.view).filter(|it| !it.is_replan() && !it.is_narrowing());
-                stopped.extend(views.chain(stops.tables.stopped.keys().map(|table| ViewId(table.0))));
+                let owed = |stop: owed::Halted| match stop.code {
+                    Failure::ELSEWHERE => (stop.id, Epoch(0)),
+                    _ => (stop.id, self.shown.last_owed(stop, ledger)),
+                };
+                stopped.extend(stops.of_sound().map(owed));
                 let forked = Vec::from_iter(stops.remedy.iter().flat_map(Remedy::stops));
                 // A former view may read those, and the new fork will not have its backlog.
                 if !ledger.views_owed_to_sinks().is_empty() {
-                    stopped.extend(forked.iter().map(|stop| stop.view));
+                    stopped.extend(forked.iter().map(|stop| (stop.view, Epoch(0))));
                 }
                 stops.views.extend(forked);
                 (tables, lifted, remedy) = (stops.tables, stops.lifted, stops.remedy);
@@ -400,7 +411,7 @@ impl Steering {
     }
 
     /// Has the next generation do without a view or a keyed table, if the team has it.
-    pub fn demand_stop(&mut self, failure: freshet_protocol::results::Failure) {
+    pub fn demand_stop(&mut self, failure: Failure) {
         self.doctor.warden.demanded.insert(failure.view, failure);
     }
 

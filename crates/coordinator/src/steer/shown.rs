@@ -2,6 +2,7 @@
 //!
 //! Screens show an epoch as soon as it is computed, but a stop begins a generation from the last checkpoint. A sink is due
 //! the epochs in between. So the replay computes its views once more, up to the first epoch that no screen can have shown.
+//! If it fails at that, see [`super::owed`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use freshet_protocol::{Epoch, Generation, ViewId};
 use tokio::time::Instant;
 
 use super::Roster;
+use super::elsewhere::Elsewhere;
+use super::owed::Suspension;
 use crate::log::{Members, ReplicaLedger};
 
 /// Members that have been in one epoch for this long are taken to show no later one before a stop reaches them.
@@ -26,7 +29,9 @@ pub struct Shown {
     /// The newest that is known to have finished: in any generation, in either twin, or in the team that a fork came from.
     pub upto: Epoch,
     /// The newest that an earlier leader may have seen finish.
-    inherited: Epoch,
+    pub(super) inherited: Epoch,
+    pub elsewhere: Elsewhere,
+    pub suspension: Option<Suspension>,
     /// The newest that may have, although no report has said so yet.
     at_most: Epoch,
     /// The first that this generation has not finished, or has halted in.
@@ -46,7 +51,8 @@ impl Shown {
 
     /// For a team that goes on from this one's checkpoint.
     pub fn handed_on(&self) -> Shown {
-        Shown { upto: self.upto, inherited: self.inherited, staffed: self.staffed.clone(), ..Shown::default() }
+        let (staffed, elsewhere, suspension) = (self.staffed.clone(), self.elsewhere.clone(), self.suspension.clone());
+        Shown { upto: self.upto, inherited: self.inherited, staffed, elsewhere, suspension, ..Shown::default() }
     }
 
     fn follow_staffed(&mut self, roster: &Roster, ledger: &ReplicaLedger) {
@@ -106,8 +112,16 @@ impl Shown {
     }
 
     /// If the members are stuck: an epoch that stopped views are no longer to be computed for.
-    pub fn hopeless_epoch(&self, now: Instant) -> Option<Epoch> {
-        (self.standstill(now) > UNPROVEN_EPOCH_MAX).then(|| self.first_unproven())
+    pub fn hopeless_epoch(&self, now: Instant, ledger: &ReplicaLedger) -> Option<Epoch> {
+        let may_be_owed =
+            self.elsewhere.any_goes_on() || self.unfinished <= self.inherited.max(self.elsewhere.of_ended());
+        let is_hopeless = self.standstill(now) > UNPROVEN_EPOCH_MAX && !(ledger.is_replay() && may_be_owed);
+        is_hopeless.then(|| self.first_unproven())
+    }
+
+    /// Where a stop is to hold from that has been in the way of its own replay. `None` if it spares no unfinished epoch.
+    pub(super) fn sooner_onset(&self, id: ViewId, ledger: &ReplicaLedger) -> Option<Epoch> {
+        [self.first_unproven(), self.unfinished].into_iter().find(|it| ledger.members.stopped_since.spares(id, *it))
     }
 
     /// Puts off the stops of a reopening, if epochs have finished since it was decided.
@@ -122,19 +136,19 @@ impl Shown {
         }
     }
 
-    /// Puts off these stops of a new generation. One that is repeated has been in the way of the replay, and comes sooner.
-    pub fn defer(&self, stopped: &[ViewId], members: &mut Members, ledger: &ReplicaLedger) {
+    /// Puts off these stops of a new generation, each past the last epoch that it owes. One that is repeated has
+    /// been in the way of the replay, and comes sooner.
+    pub fn defer(&self, stopped: &[(ViewId, Epoch)], members: &mut Members, ledger: &ReplicaLedger) {
         let before = ledger.members;
         if before.workers.is_empty() {
             self.spare_late_epochs(members, ledger);
         }
-        for &id in stopped {
+        for &(id, last_owed) in stopped {
             let is_repeated = before.has_stopped(id) || before.stopped_tables.iter().any(|stop| stop.table.0 == id.0);
             let from = match is_repeated {
-                true => {
-                    [self.first_unproven(), self.unfinished].into_iter().find(|it| before.stopped_since.spares(id, *it))
-                }
-                false => (ledger.owed_to_sinks() != OwedToSinks::Nothing).then(|| self.first_unshown()),
+                true => self.sooner_onset(id, ledger),
+                false if ledger.owed_to_sinks() == OwedToSinks::Nothing => None,
+                false => Some(self.first_unshown().max(last_owed.next())),
             };
             match from {
                 Some(from) => members.stopped_since.defer(id, ledger.onset(from)),

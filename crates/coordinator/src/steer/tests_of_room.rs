@@ -258,6 +258,7 @@ fn a_full_worker_stops_a_view_over_a_retention_only_with_its_checkpoint_and_inpu
         starting_share: None,
         may_skip: false,
         owed_to_sinks: Default::default(),
+        for_events: Default::default(),
         outlasting: Default::default(),
         replicates: false,
         forgetful: vec![Forgetful { view, origin: view, logged: vec![table], ..Forgetful::default() }],

@@ -26,6 +26,7 @@ use freshet_protocol::{CatalogVersion, Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
 use super::forking::{self, Remedy};
+use super::owed::Halted;
 use super::{Known, Roster};
 use crate::log::{Members, ReplicaLedger};
 
@@ -130,6 +131,9 @@ pub struct Stops {
     /// The stops to lift, because their views have moved to other teams. Such a view is built afresh if it comes back.
     pub lifted: Vec<ViewId>,
     pub remedy: Option<Remedy>,
+    /// Why they are due, which the code of something that is stopped again, or has been dropped, does not tell.
+    pub lacks_memory: bool,
+    pub has_killed: bool,
 }
 
 /// The tables to stop, and those that have caught up after `RESUME` and are to run again.
@@ -148,7 +152,23 @@ impl Stops {
             && self.tables.resumed.is_empty()
     }
 
+    /// Those that sinks may still be owed epochs of. A sink is not to get any more of a view whose changes are in doubt.
+    pub(super) fn of_sound(&self) -> impl Iterator<Item = Halted<'_>> {
+        let views = self.views.iter().filter(|stop| stop.code != Failure::REPLICAS_DISAGREE);
+        let views = views.filter(|stop| !stop.view.is_replan() && !stop.view.is_narrowing());
+        let tables = self.tables.stopped.iter().map(|(table, (code, _))| (ViewId(table.0), *code));
+        let depends_on_workers = self.lacks_memory || self.has_killed;
+        views.map(|stop| (stop.view, &*stop.code)).chain(tables).map(move |(id, code)| Halted {
+            id,
+            code,
+            depends_on_workers,
+        })
+    }
+
     pub(super) fn add(&mut self, culprit: &Culprit, reason: Reason) {
+        let is_anything = !matches!(culprit, Culprit::Views(views) if views.is_empty());
+        self.lacks_memory |= is_anything && reason == OUT_OF_MEMORY;
+        self.has_killed |= is_anything && reason == KILLS_WORKERS;
         match culprit {
             Culprit::Views(views) if reason == OUT_OF_MEMORY => {
                 self.views.extend(views.iter().copied().map(Failure::out_of_memory));
@@ -321,6 +341,7 @@ impl Warden {
             stop_dropped(ledger, failing, stall.reach(ledger), &mut in_the_way);
             // What only later epochs have is no reason to go back, but leaving it out now may save another replay.
             if !in_the_way.is_empty() {
+                stops.has_killed |= self.fatal_generations.len() > 1;
                 stop_dropped(ledger, failing, ledger.sealed().epoch.max(stall.reach(ledger)), &mut stops);
             }
         }
@@ -598,6 +619,7 @@ mod tests {
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            for_events: Default::default(),
             outlasting: Default::default(),
             replicates: false,
             forgetful,
@@ -733,6 +755,7 @@ mod tests {
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            for_events: Default::default(),
             outlasting: Default::default(),
             replicates: false,
             forgetful: Vec::new(),

@@ -7,6 +7,7 @@ mod sieve;
 mod tally;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Cluster, Uplink};
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::route::{Holder, Leg, Route, Term};
 use self::sieve::Sieve;
@@ -57,6 +58,8 @@ pub struct Backlogs {
     uplink: Uplink,
     team: TeamId,
     views: Vec<SinkView>,
+    /// When the workers of that team last answered.
+    heard: Mutex<Instant>,
     /// Tests make it tiny.
     pub page_bytes: u64,
 }
@@ -133,7 +136,13 @@ impl Outstanding {
 impl Backlogs {
     pub fn new(uplink: &Uplink, sink: &Sink) -> Backlogs {
         let team = TeamId::first(&sink.pool);
-        Backlogs { uplink: uplink.clone(), team, views: sink.views.clone(), page_bytes: PAGE_BYTES }
+        let heard = Mutex::new(Instant::now());
+        Backlogs { uplink: uplink.clone(), team, views: sink.views.clone(), heard, page_bytes: PAGE_BYTES }
+    }
+
+    /// For how long the pool's first team has answered no question.
+    pub fn silence(&self) -> Duration {
+        self.heard.lock().unwrap().elapsed()
     }
 
     /// The epoch of the pool's newest checkpoint, once the coordinator has told it.
@@ -145,10 +154,11 @@ impl Backlogs {
     pub async fn survey(&self, after: Epoch, sent: Epoch) -> Result<Outstanding, BacklogError> {
         let with_newest_fork = |cluster: &Cluster| {
             let forks = cluster.status()?.teams.iter().filter_map(|team| Some(team.name.forked_from()?.1));
-            Some((checkpoint_of(cluster, &self.team)?, forks.max().unwrap_or_default()))
+            let checkpoint = checkpoint_of(cluster, &self.team)?;
+            Some((checkpoint, forks.max().unwrap_or_default(), self.lacks_replay(cluster, checkpoint)))
         };
         // Any fork that this status lacks begins from this checkpoint, or from a later one.
-        let (checkpoint, newest_fork) = self.uplink.until(with_newest_fork).await;
+        let (checkpoint, newest_fork, lacks_replay) = self.uplink.until(with_newest_fork).await;
         let asked = BacklogQuestion::Survey { after, sent: sent.min(checkpoint), newest_fork };
         let (mut survey, mut routes, mut ready) = (Survey::default(), Vec::new(), checkpoint);
         let twin = Replica::of(&self.team).other_twin();
@@ -161,7 +171,7 @@ impl Backlogs {
             let first = self.survey_team(&self.team, view.backlog, asked).await?;
             let forks = first.survey.forks.iter().filter(|_| !first.survey.gaps.is_empty());
             let forks = join_all(forks.map(|(fork, copy)| self.survey_fork(fork, copy, view.backlog, asked))).await;
-            let (lacks_forks, mut holders) = (forks.iter().any(Option::is_none), vec![first]);
+            let (lacks_forks, mut holders) = (lacks_replay || forks.iter().any(Option::is_none), vec![first]);
             let mut has_lost_fork = false;
             for fork in forks.into_iter().flatten() {
                 match fork {
@@ -183,6 +193,17 @@ impl Backlogs {
         let mut outstanding = Outstanding { ready: Some(checkpoint), survey, routes, after };
         outstanding.end_by(ready);
         Ok(outstanding)
+    }
+
+    /// Whether a fork for a replay may be too new for the first team to list it at this epoch. Unlike any other fork, it can
+    /// have epochs of a gap that has ended before its adoption.
+    fn lacks_replay(&self, cluster: &Cluster, checkpoint: Epoch) -> bool {
+        let adopted = cluster.at_or_before(checkpoint).map(|sealed| sealed.skipped_by.adopted);
+        let mut teams = cluster.status().into_iter().flat_map(|status| &status.teams);
+        teams.any(|team| {
+            let is_newer = team.name.forked_from().map(|(_, generation)| generation) > adopted;
+            team.is_replay() && team.name.pool() == self.team.pool() && is_newer
+        })
     }
 
     /// The forks that the sink has left behind once it has sent this epoch, and that will never have a later one.
@@ -291,6 +312,9 @@ impl Backlogs {
                 }
                 answers = uplink.ask(Question::Backlog { id, epoch, asked }) => answers.answers,
             };
+            if *team == self.team {
+                *self.heard.lock().unwrap() = Instant::now();
+            }
             let (members, mut replies) = (answers.len(), Vec::new());
             for answer in answers {
                 match answer.reply {

@@ -48,11 +48,12 @@ impl ForkStatus {
 
     /// Why the team exists.
     pub fn reason(&self) -> String {
-        let resource = match self.cause {
-            ForkCause::Cpu => "CPU time",
-            ForkCause::Memory => "memory",
+        let why = match self.cause {
+            ForkCause::Cpu => "for taking too much CPU time in an epoch",
+            ForkCause::Memory => "for taking too much memory in an epoch",
+            ForkCause::Replay => "in place of a stop, since a sink is owed the epochs that screens show",
         };
-        format!("{}, forked off for taking too much {resource} in an epoch", quoted_names(&self.views))
+        format!("{}, forked off {why}", quoted_names(&self.views))
     }
 
     pub fn problem(&self) -> String {

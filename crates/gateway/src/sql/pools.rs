@@ -12,8 +12,8 @@ use freshet_delivery::Version;
 use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChanges, Sealed, TeamRules};
 use freshet_protocol::status::{ClusterState, Status, TeamStatus, Usage, WorkerState, WorkerStatus};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TeamId, ViewId};
-use freshet_sharing::{Resumable, Unplannable};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, TeamId, ViewId};
+use freshet_sharing::{Resumable, Unplannable, unadopted_forks};
 use freshet_uplink::Cluster;
 use futures::TryFutureExt;
 use tokio::time::{sleep, timeout};
@@ -74,6 +74,13 @@ pub(super) fn plan(
     }
     let stopped = |team: &TeamId| {
         let Some(team) = status.teams.iter().find(|status| status.name == *team) else { return Vec::new() };
+        // A table's stop does not hold in a new fork that replays it, so the plan must keep up its readers there.
+        let is_replayed = |table: TableId| {
+            let forks = unadopted_forks(old, status).into_iter().filter(|fork| fork.name.parent() == team.name);
+            forks.filter_map(|fork| fork.fork.as_ref()).any(|fork| fork.views.contains(&ViewId(table.0)))
+        };
+        let table_stops = team.table_stops.iter().filter(|stop| !is_replayed(stop.table)).cloned().collect();
+        let team = &TeamStatus { table_stops, ..team.clone() };
         let narrowings = old.views.keys().map(|view| view.narrowing());
         let narrowings = narrowings.filter(|narrowing| team.view_stops.iter().any(|stop| stop.view == *narrowing));
         old.stopped_in(team).into_keys().chain(narrowings).collect()

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Op, Purpose, Relation, Sink, Task, Team, TeamPhase};
+use freshet_plan::{Catalog, Op, Purpose, Relation, Sink, SinkView, Task, Team, TeamPhase};
 use freshet_protocol::backlog::{ForkedBacklog, OwedToSinks};
+use freshet_protocol::fork::ForkCause;
 use freshet_protocol::status::{ClusterState, Status, TeamStatus};
 use freshet_protocol::{Epoch, TableId, TeamId, Timestamp, ViewId};
 
@@ -31,8 +32,10 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
     let forks = unadopted_forks(catalog, status);
     for TeamStatus { name, fork, checkpoint_epoch, .. } in &forks {
         let (parent, generation) = name.forked_from().expect("it is a fork");
-        let mut taken = Vec::new();
-        for view in catalog.with_readers(fork.as_ref().map_or(&[], |fork| &fork.views)) {
+        let (culprits, mut taken) = (fork.as_ref().map_or(&[][..], |fork| &fork.views), Vec::new());
+        let is_table = |id: &ViewId| catalog.tables.contains_key(&TableId(id.0));
+        let has_dropped = culprits.iter().any(|id| !catalog.views.contains_key(id) && !is_table(id));
+        for view in catalog.with_readers(&[culprits, &shared_readers(catalog, &parent, culprits)].concat()) {
             let mut replicas = catalog.replicas(view).into_owned();
             if let Some(replica) = replicas.iter_mut().find(|replica| replica.team == parent) {
                 replica.team = name.clone();
@@ -40,7 +43,9 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
                 taken.push(view);
             }
         }
-        copy_backlogs(catalog, name, *checkpoint_epoch, &taken);
+        // There is no telling which sinks need a view that has been dropped, so all sinks of events get the fork.
+        let is_replay = fork.as_ref().is_some_and(|fork| fork.cause == ForkCause::Replay);
+        copy_backlogs(catalog, name, *checkpoint_epoch, &taken, is_replay && (has_dropped || taken.is_empty()));
         let used = catalog.relations_behind(taken.into_iter().map(Relation::View));
         let is_unused =
             |table: &TableId| catalog.tables[table].key.is_some() && !used.contains(&Relation::Table(*table));
@@ -51,12 +56,24 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
     !forks.is_empty()
 }
 
-/// Has a new fork go on with its parent's backlogs of the views that it takes.
-fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, checkpoint: Epoch, taken: &[ViewId]) {
+/// The views that read the tables among these culprits, and that the team's sinks of events follow while another pool shows them.
+fn shared_readers(catalog: &Catalog, team: &TeamId, culprits: &[ViewId]) -> Vec<ViewId> {
+    let reads_culprit = |view: &ViewId| {
+        let behind = catalog.relations_behind([Relation::View(*view)]);
+        culprits.iter().any(|id| behind.contains(&Relation::Table(TableId(id.0))))
+    };
+    let shared = catalog.sinks.of_events_in(team).filter(|view| catalog.is_shared_with_other_pool(*view, team));
+    shared.filter(reads_culprit).collect()
+}
+
+/// Has a new fork go on with its parent's backlogs of the views that it takes, and perhaps with those of all sinks of events.
+fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, checkpoint: Epoch, taken: &[ViewId], of_all_events: bool) {
     let mut sinks = std::mem::take(&mut catalog.sinks.by_name);
     for sink in sinks.values_mut() {
         let of_first_team = (fork.parent() == TeamId::first(&sink.pool)).then_some(checkpoint);
-        for followed in sink.views.iter_mut().filter(|it| taken.iter().any(|view| is_followed(catalog, it, *view))) {
+        let is_wanted = of_all_events && !sink.settings.is_keyed();
+        let is_taken = |followed: &SinkView| taken.iter().any(|view| is_followed(catalog, followed, *view));
+        for followed in sink.views.iter_mut().filter(|followed| is_wanted || is_taken(followed)) {
             if let Some(base) = of_first_team.or(followed.forks.get(&fork.parent()).map(|parents| parents.base)) {
                 followed.forks.insert(fork.clone(), ForkedBacklog { base, has_view: true, is_stopped: false });
             }

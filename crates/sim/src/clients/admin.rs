@@ -116,6 +116,7 @@ pub(super) async fn alter(world: &World, uplink: &Uplink, change: impl FnOnce(&m
             starting_share: None,
             may_skip: false,
             owed_to_sinks: Default::default(),
+            for_events: Default::default(),
             outlasting: Default::default(),
             replicates: views().any(|view| view.pools.count_ones() > 1),
             forgetful: Vec::new(),

@@ -121,7 +121,17 @@ impl Runner<'_> {
     pub(super) fn cause_of_wait(&self, outstanding: &Outstanding) -> Option<String> {
         let (view, gap) = outstanding.gaps().filter(|(_, gap)| gap.end.is_none()).min_by_key(|(_, gap)| gap.start)?;
         let (name, epoch) = (&self.target.sink.views[view].name, self.target.context.gateway.uplink.public(gap.start));
-        let mut replaced = self.forks().into_iter().filter(|(_, copy)| !copy.has_view && !copy.is_stopped);
+        let (forks, status) = (self.forks(), self.target.context.gateway.uplink.cluster().status().cloned());
+        let mut teams = status.iter().flat_map(|status| &status.teams);
+        if let Some(fork) = teams.find(|team| team.is_replay() && forks.iter().any(|(fork, _)| *fork == team.name)) {
+            let (team, waits) = (&fork.name, if fork.waits_for.is_empty() { "" } else { ". It waits for " });
+            return Some(format!(
+                "screens may have shown the epochs of \"{name}\" from {epoch} on, and the fork {team} has yet to replay \
+                 them{waits}{}. ALTER SINK .. RESUME FROM NOW discards them",
+                fork.waits_for
+            ));
+        }
+        let mut replaced = forks.into_iter().filter(|(_, copy)| !copy.has_view && !copy.is_stopped);
         if let Some((fork, _)) = replaced.find(|(fork, _)| self.lag_of(fork).is_some()) {
             return Some(format!(
                 "the fork {fork} is still computing the last epochs of a view that has been replaced, from {epoch} on. \

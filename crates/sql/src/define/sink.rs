@@ -182,7 +182,27 @@ impl Definer<'_> {
             }
         }
         self.catalog.sinks.by_name = sinks;
+        self.check_new_pools_show_nothing_unsent()?;
         self.check_new_runs_miss_nothing()
+    }
+
+    /// A sink could never send the events that a new pool would show of a view which the sink's own has stopped.
+    fn check_new_pools_show_nothing_unsent(&self) -> Result<()> {
+        let of_events = |(_, sink): &(&String, &Sink)| sink.run.is_ok() && !sink.settings.is_keyed();
+        for (sink, Sink { views, pool, .. }) in self.catalog.sinks.by_name.iter().filter(of_events) {
+            for SinkView { name, view, .. } in views.iter().filter(|it| self.is_stopped_in(it.view, pool)) {
+                let is_new =
+                    |pool: &Name| self.catalog.serving_replicas(*view).iter().all(|it| *it.team.pool() != **pool);
+                if self.pools_of_view(*view).iter().any(is_new) {
+                    return Err(Condition::NOT_IN_PREREQUISITE_STATE
+                        .error(format!(
+                            "\"{name}\" is stopped, so sink \"{sink}\" would miss what another pool shows of it"
+                        ))
+                        .hint(format!("First send ALTER MATERIALIZED VIEW {name} RESUME.")));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A stopped view's rows are not known, so a sink could not tell which of them have come after its statement.

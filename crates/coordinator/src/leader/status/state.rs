@@ -40,6 +40,9 @@ impl Leader {
             (ClusterState::Overloaded, catching_up(""))
         } else if ledger.is_unadopted() {
             (ClusterState::Starting, "a gateway to give it its views".to_owned())
+        } else if let Some(suspension) = &steering.shown.suspension {
+            let why = format!("since the present ones fail in an epoch with {}", suspension.code);
+            (ClusterState::Starting, format!("larger workers in the pool {}, {why}", crew.id.team.pool()))
         } else if members.workers.is_empty() {
             (ClusterState::Starting, a_worker())
         } else if catch_up.is_some_and(|it| it.is_first) {

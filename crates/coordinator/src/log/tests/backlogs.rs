@@ -20,6 +20,7 @@ async fn with_dead_pool() -> (Writer, Replica) {
         starting_share: None,
         may_skip: false,
         owed_to_sinks: OwedToSinks::SavedEpochs,
+        for_events: Default::default(),
         outlasting: Default::default(),
         replicates: false,
         forgetful: Vec::new(),

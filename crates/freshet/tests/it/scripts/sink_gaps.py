@@ -238,7 +238,7 @@ def other_pools_alerts_are_not_sent():
 
 
 def other_pools_alerts_hold_sink():
-    """The second pool gets the view once the sink's own has stopped it, and loses it before the sink gets to its alerts."""
+    """A second pool can't get a view that the sink's own has stopped. If it gets one later, the sink still waits before the stop."""
     with scene_of("SELECT id, n FROM t", pool="a", workers=1) as (scene, cluster):
         cluster.add("worker", "b1", "--pool", "b")
         assert cluster.settles(60)
@@ -249,18 +249,16 @@ def other_pools_alerts_hold_sink():
         cluster.run("ALTER POOL a SET (max_lag = '1 hour'); ALTER SINK s PAUSE")
         cluster.start("a1")
         assert cluster.settles(90)
+        refused(cluster, "ALTER MATERIALIZED VIEW alerts SET (pool = 'a, b')", "55000", "would miss")
+        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME")
         cluster.run("ALTER MATERIALIZED VIEW alerts SET (pool = 'a, b')")
         scene.come_and_go(1)
-        shown = [epoch for epoch, rows in dict(scene.screen.shown).items() if (1, 1) in rows]
-        cluster.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE")
         cluster.run("ALTER MATERIALIZED VIEW alerts SET (pool = 'a')")
-        cluster.run("ALTER SINK s RESUME; INSERT INTO t VALUES (99, 1)")
+        cluster.run("ALTER SINK s RESUME; INSERT INTO t VALUES (98, 1)")
         comes_to(cluster, "s", "waiting", "events may be missing")
-        [(_, first, last)] = named_epochs(cluster, "s")
-        assert first <= min(shown) and max(shown) <= last, (first, shown, last)
-        assert (None, (99, 1)) not in taken(scene.receiver, "s")
-        send(cluster, "ALTER SINK s RESUME")
-        assert (None, (99, 1)) in taken(scene.receiver, "s")
+        assert {"id": 98, "n": 1} not in [event["data"]["after"] for _, event in scene.receiver.accepted("s")]
+        cluster.run("ALTER SINK s RESUME")
+        scene.judge()
 
 
 def other_views_trouble_loses_inserts():
