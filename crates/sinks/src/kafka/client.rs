@@ -30,12 +30,19 @@ pub struct LastError(Arc<Mutex<Option<String>>>);
 impl ClientContext for LastError {
     fn error(&self, error: KafkaError, reason: &str) {
         let code = error.rdkafka_error_code();
-        if !matches!(code, Some(RDKafkaErrorCode::AllBrokersDown | RDKafkaErrorCode::PartitionEOF)) {
+        if !matches!(code, Some(RDKafkaErrorCode::AllBrokersDown | RDKafkaErrorCode::PartitionEOF))
+            && !is_about_group(&error)
+        {
             *self.0.lock().unwrap() = Some(reason.to_owned());
         }
     }
 
     fn log(&self, _: rdkafka::config::RDKafkaLogLevel, _: &str, _: &str) {}
+}
+
+/// librdkafka looks for the coordinator of a group that it never joins, and reports it if the brokers refuse. Reading goes on.
+fn is_about_group(error: &KafkaError) -> bool {
+    error.rdkafka_error_code() == Some(RDKafkaErrorCode::GroupAuthorizationFailed)
 }
 
 impl ConsumerContext for LastError {}
@@ -221,11 +228,15 @@ impl Reader {
         let mut assignment = TopicPartitionList::new();
         assignment.add_partition_offset(topic, partition, Offset::Beginning)?;
         consumer.assign(&assignment)?;
+        let mut deadline = Instant::now() + WAIT_MAX;
         loop {
-            match consumer.poll(WAIT_MAX).with_context(|| format!("the topic {topic} can't be read"))? {
+            let polled = deadline.checked_duration_since(Instant::now()).and_then(|left| consumer.poll(left));
+            match polled.with_context(|| format!("the topic {topic} can't be read"))? {
                 Err(KafkaError::PartitionEOF(ended)) if ended == partition => return Ok(()),
+                Err(error) if is_about_group(&error) => continue,
                 record => visit(&record?)?,
             }
+            deadline = Instant::now() + WAIT_MAX;
         }
     }
 }

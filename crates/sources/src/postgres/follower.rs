@@ -7,9 +7,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_gateway::Planner;
+use freshet_gateway::{Gateway, Planner};
 use freshet_plan::Catalog;
 use freshet_protocol::TableId;
+use freshet_protocol::status::ClusterState;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -37,6 +38,19 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(900);
 const WAIT_QUIET: Duration = Duration::from_secs(5);
 /// Attempts that get nowhere for this long are a problem, and may no longer keep all of PostgreSQL's log.
 const STALL_MAX: Duration = Duration::from_secs(5);
+/// A gateway gives up the slot once the store has failed it for this long.
+const STORELESS_MAX: Duration = Duration::from_secs(5);
+
+/// If the leader lacks the store too, no other gateway would do better, and a copy that is under way is worth keeping.
+async fn until_only_we_lack_the_store(gateway: &Gateway) {
+    loop {
+        sleep(STORELESS_MAX).await;
+        gateway.uplink.store().until_failing_for(STORELESS_MAX).await;
+        if gateway.uplink.cluster().status().is_some_and(|status| status.state != ClusterState::Unavailable) {
+            return;
+        }
+    }
+}
 
 pub(super) struct Follower {
     context: Context,
@@ -89,7 +103,17 @@ impl Follower {
     pub async fn run(mut self) {
         loop {
             self.wait_while_stopped().await;
-            let Err(stop) = self.attempt().await;
+            let gateway = self.context.gateway.clone();
+            let stop = tokio::select! {
+                Err(stop) = self.attempt() => Some(stop),
+                () = until_only_we_lack_the_store(&gateway) => None,
+            };
+            let Some(stop) = stop else {
+                tracing::warn!("this gateway can't use the store, and leaves PostgreSQL's slot to the others");
+                while !gateway.uplink.store().takes_write_within(STORELESS_MAX).await {}
+                sleep(RETRY_INTERVAL).await;
+                continue;
+            };
             let is_stalled = !matches!(stop, Stop::ClusterTrouble) && self.note_stall().await;
             match stop {
                 Stop::Restart if is_stalled => {
