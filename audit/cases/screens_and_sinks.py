@@ -108,20 +108,48 @@ def other_pools_alerts_are_not_sent():
         return not {1, 2, 3} <= set(ids_sent(hook)), evidence(c, hook)
 
 
+def breaks(hook):
+    """The rows of the events at which a receiver sees a break, if it follows the manual. A repeated event must be the same."""
+    seen, last, found = {}, None, []
+    for id, event in list(hook.posts):
+        if id not in seen:
+            found += [event["data"]["after"]] * (event.get("previous_id", last) != last)
+            last = id
+        assert seen.setdefault(id, event) == event, (seen[id], event)
+    return found
+
+
 @bug
 def webhook_keeps_events_of_lost_epochs():
-    """After a disk's snapshot is put back, a webhook keeps a row of the lost epochs, and its sink says nothing."""
+    """After a disk's snapshot is put back, a webhook keeps a row of the lost epochs, and its receiver can't tell."""
     with Http() as hook, Cluster(workers=1) as c:
         send_alerts(c, hook, "AS SELECT id, n FROM t")
+        c.run("INSERT INTO t VALUES (0, 1)")
+        assert have_sent(c)
         go_back = snapshot_disk(c)
         c.run("INSERT INTO t VALUES (1, 1)")
         assert have_sent(c)
         go_back()
-        c.run("INSERT INTO t VALUES (2, 1)")
-        have_sent(c, 10)
-        held = {(it["data"]["after"] or it["data"]["before"])["id"]: it["data"]["after"] for it in dict(hook.posts).values()}
-        differs = sorted([id] for id, row in held.items() if row) != sorted(c.run("SELECT id FROM alerts"))
-        return differs and not sinks(c)["s"]["problem"], evidence(c, hook)
+        c.run("INSERT INTO t VALUES (2, 1)"), c.run("INSERT INTO t VALUES (3, 1)")
+        assert have_sent(c)
+        return breaks(hook) != ([] if CONTROL else [{"id": 2, "n": 1}]), f"{evidence(c, hook)}; it saw breaks at {breaks(hook)}"
+
+
+@bug
+def webhook_sees_false_break():
+    """Gateways die while they send, and all nodes restart. Only `RESUME FROM NOW` leaves events out, and only that may show as a break."""
+    with Http() as hook, Cluster(workers=1, gateways=2) as c:
+        send_alerts(c, hook, "AS SELECT id, n FROM t")
+        for turn, nodes in enumerate([("g1",), ("g2",), ()]):
+            before = len(hook.posts)
+            c.run(f"INSERT INTO t SELECT {300 * turn} + generate_series(1, 300), 0")
+            assert until(lambda before=before: len(hook.posts) > before, 60)
+            c.restart(*nodes)
+            assert c.settles(60) and have_sent(c, 90)
+        c.run("ALTER SINK s PAUSE"), c.run("INSERT INTO t VALUES (-1, 0)")
+        c.run("ALTER SINK s RESUME FROM NOW"), c.run("INSERT INTO t VALUES (-2, 0)")
+        assert have_sent(c, 90)
+        return breaks(hook) != [{"id": -2, "n": 0}], f"it saw breaks at {breaks(hook)} in {len(hook.posts)} requests"
 
 
 @bug

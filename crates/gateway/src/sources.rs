@@ -164,7 +164,7 @@ impl Gateway {
     }
 
     /// The problems that the sources have on any gateway, each once.
-    pub(crate) fn problems_of_sources(&self) -> Vec<String> {
+    pub fn problems_of_sources(&self) -> Vec<String> {
         let mut problems = BTreeSet::from_iter(self.source_problems.all().problems);
         problems.extend(self.uplink.cluster().problems().flat_map(|problems| &problems.of_sources).cloned());
         problems.into_iter().collect()

@@ -32,6 +32,36 @@ impl Position {
     }
 }
 
+/// What a run has sent last before some position.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Previous {
+    #[default]
+    Nothing,
+    /// The epoch and the place of an event.
+    Event(PublicEpoch, u64),
+    /// A release that kept no record of it has sent it.
+    Unknown,
+}
+
+impl Previous {
+    /// As two of the log's marks. A mark that has never been set is zero.
+    pub fn to_marks(self) -> [u64; 2] {
+        match self {
+            Previous::Unknown => [0, 0],
+            Previous::Nothing => [0, 1],
+            Previous::Event(epoch, place) => [epoch.0, place],
+        }
+    }
+
+    pub fn from_marks(marks: [u64; 2], position: Position) -> Previous {
+        match marks {
+            [0, 0] if position > Position::default() => Previous::Unknown,
+            [0, _] => Previous::Nothing,
+            [epoch, place] => Previous::Event(PublicEpoch(epoch), place),
+        }
+    }
+}
+
 /// One key's change, or without a key, one copy of a row that came or went. The rows are positions in a [`Chunk`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Event {
@@ -64,7 +94,12 @@ pub struct Chunk<'a> {
 impl Chunk<'_> {
     /// The ids of one run sort as text in the order in which they are sent.
     pub fn id(&self, event: &Event) -> String {
-        format!("{}-{:016x}-{:015x}", self.writer, self.epoch.0, event.place)
+        self.id_at(self.epoch, event.place)
+    }
+
+    /// The id of any event of the same run.
+    pub fn id_at(&self, epoch: PublicEpoch, place: u64) -> String {
+        format!("{}-{:016x}-{place:015x}", self.writer, epoch.0)
     }
 
     pub fn position(&self, event: &Event) -> Position {
@@ -187,6 +222,16 @@ mod tests {
         assert_eq!(Vec::from_iter(decoded.chunks(0, false)), [[update, insert, delete]]);
         assert_eq!(Vec::from_iter(decoded.chunks(0, true)), [[insert]]);
         assert_eq!(Vec::from_iter(decoded.chunks(2, false)), [[delete]]);
+    }
+
+    #[test]
+    fn only_a_run_that_an_earlier_release_has_sent_lacks_its_previous_event() {
+        let position = Position::end_of(Epoch(7));
+        for previous in [Previous::Nothing, Previous::Unknown, Previous::Event(PublicEpoch(7), 0)] {
+            assert_eq!(Previous::from_marks(previous.to_marks(), position), previous);
+        }
+        assert_eq!(Previous::from_marks([0, 0], position), Previous::Unknown);
+        assert_eq!(Previous::from_marks([0, 0], Position::default()), Previous::Nothing);
     }
 
     #[test]

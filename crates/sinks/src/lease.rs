@@ -3,6 +3,9 @@
 //! A run is a producer whose batches have no rows, only marks. The log takes a batch only if it has the next number, so
 //! each is a compare-and-set. The holder writes one twice a second, and another gateway takes over once they stop.
 //! While the cluster may rest and the run has sent everything, nobody writes one, and nobody takes over.
+//!
+//! A holder that gets nothing done says so in its renewals, and goes on trying. The fault may be its own, so any gateway
+//! that has not been stuck lately then takes over.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,7 +19,7 @@ use freshet_uplink::Upload;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::events::Position;
+use crate::events::{Position, Previous};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// The holder stops sending if it can't renew for this long.
@@ -28,11 +31,18 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const VOUCHED_FOR: Duration = Duration::from_secs(2);
 /// An idle run is renewed after so many epochs. Even a new gateway knows more than these, so all agree on whether it is idle.
 const IDLE_EPOCHS_MAX: u64 = 1000;
-const MARKS: [&str; 8] = ["holder", "epoch", "place", "sent", "commits", "bytes", "oldest", "began"];
+/// The holder is stuck once it has failed, and then sent nothing for this long.
+const FAILING_MAX: Duration = Duration::from_secs(5);
+/// A gateway that has been stuck takes the run from no other that is for this long, so that each gateway gets its turn.
+const REST_AFTER_STUCK: Duration = Duration::from_secs(30);
+const MARKS: [&str; 11] =
+    ["holder", "epoch", "place", "sent", "commits", "bytes", "oldest", "began", "stuck", "last_epoch", "last_place"];
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     pub position: Position,
+    /// Only a webhook keeps it up.
+    pub previous: Previous,
     /// How many commits the destination has had from this run. It must never have fewer.
     pub commits: u64,
     pub backlog_bytes: u64,
@@ -46,6 +56,29 @@ impl Progress {
     pub fn advance(&mut self, position: Position, commits: u64) {
         (self.position, self.commits) = (self.position.max(position), self.commits.max(commits));
     }
+
+    /// The same, given the last event up to that position.
+    pub fn advance_past(&mut self, position: Position, previous: Previous) {
+        if position > self.position {
+            (self.position, self.previous) = (position, previous);
+        }
+    }
+}
+
+/// What keeps this gateway from sending.
+#[derive(Default)]
+struct Trouble {
+    /// The time of its first failure at a position, and that position.
+    failure: Option<(Instant, Position)>,
+    is_isolated: bool,
+    last_stuck: Option<Instant>,
+}
+
+/// The last renewal in the log.
+struct Renewal {
+    number: u64,
+    holder: u64,
+    is_stuck: bool,
 }
 
 pub struct Lease {
@@ -55,11 +88,42 @@ pub struct Lease {
     holder: u64,
     /// What this gateway knows, which is ahead of the log while it is sending.
     pub progress: Mutex<Progress>,
+    trouble: Mutex<Trouble>,
 }
 
 impl Lease {
     pub fn new(gateway: Gateway, run: u32) -> Lease {
-        Lease { gateway, run, holder: rand::random_range(1..1 << 63), progress: Mutex::default() }
+        Lease {
+            gateway,
+            run,
+            holder: rand::random_range(1..1 << 63),
+            progress: Mutex::default(),
+            trouble: Mutex::default(),
+        }
+    }
+
+    /// Notes that an attempt to send has failed, or that one has succeeded.
+    pub fn note_attempt(&self, has_failed: bool) {
+        let position = self.progress.lock().unwrap().position;
+        let failure = &mut self.trouble.lock().unwrap().failure;
+        *failure = has_failed.then(|| failure.filter(|(_, at)| *at == position).unwrap_or((Instant::now(), position)));
+    }
+
+    /// Notes whether the workers or the store are out of reach.
+    pub fn note_isolation(&self, is_isolated: bool) {
+        self.trouble.lock().unwrap().is_isolated = is_isolated;
+    }
+
+    fn is_stuck(&self, position: Position) -> bool {
+        let mut trouble = self.trouble.lock().unwrap();
+        let keeps_failing = trouble.failure.is_some_and(|(since, at)| at == position && since.elapsed() > FAILING_MAX);
+        let is_stuck = keeps_failing || trouble.is_isolated;
+        trouble.last_stuck = is_stuck.then(Instant::now).or(trouble.last_stuck);
+        is_stuck
+    }
+
+    fn is_rested(&self) -> bool {
+        self.trouble.lock().unwrap().last_stuck.is_none_or(|last| last.elapsed() > REST_AFTER_STUCK)
     }
 
     fn producer(&self, mark: &str) -> Arc<str> {
@@ -80,18 +144,21 @@ impl Lease {
             .insert(self.run, Report { sent: position.sent, backlog_bytes, oldest });
     }
 
-    /// Gives the number of the last renewal and its holder. If the next number can be written, the marks were that one's.
-    async fn read(&self) -> Result<(u64, u64)> {
+    /// If the next number can be written, the marks were this renewal's.
+    async fn read(&self) -> Result<Renewal> {
         let renewals = self.gateway.position(&self.producer("renewals")).await?;
         let producers = MARKS.map(|mark| self.producer(mark));
         let marks = try_join_all(producers.iter().map(|producer| self.gateway.position(producer))).await?;
-        let [holder, epoch, place, sent, commits, backlog_bytes, oldest, began] = marks[..] else {
+        let [holder, epoch, place, sent, commits, backlog_bytes, oldest, began, stuck, last_epoch, last_place] =
+            marks[..]
+        else {
             unreachable!("one each")
         };
         let position = Position { epoch: Epoch(epoch), place, sent: Epoch(sent) };
         let began = if began > 0 { Timestamp(began as i64) } else { self.gateway.uplink.now() };
         let logged = Progress {
             position,
+            previous: Previous::from_marks([last_epoch, last_place], position),
             commits,
             backlog_bytes,
             began,
@@ -102,26 +169,44 @@ impl Lease {
         if self.gateway.position(&self.producer("renewals")).await? == renewals {
             let mut progress = self.progress.lock().unwrap();
             let known = std::mem::replace(&mut *progress, logged);
+            progress.advance_past(known.position, known.previous);
             progress.advance(known.position, known.commits);
         }
-        Ok((renewals, holder))
+        Ok(Renewal { number: renewals, holder, is_stuck: stuck > 0 })
     }
 
     /// Whether the log has this renewal from us. `None` if that is not known.
     async fn write(&self, renewal: u64) -> Option<bool> {
         let progress = *self.progress.lock().unwrap();
-        let Progress { position: Position { epoch, place, sent }, commits, backlog_bytes, oldest, began } = progress;
+        let Progress { position: Position { epoch, place, sent }, previous, commits, backlog_bytes, oldest, began } =
+            progress;
         let oldest = oldest.map_or(0, |time| time.0.max(0) as u64);
-        let values = [self.holder, epoch.0, place, sent.0, commits, backlog_bytes, oldest, began.0.max(0) as u64];
+        let values = [
+            self.holder,
+            epoch.0,
+            place,
+            sent.0,
+            commits,
+            backlog_bytes,
+            oldest,
+            began.0.max(0) as u64,
+            self.is_stuck(progress.position).into(),
+        ];
         let sequence = Some(Sequence { producer: self.producer("renewals"), first: renewal, last: renewal });
-        let marks = MARKS.map(|mark| self.producer(mark)).into_iter().zip(values).collect();
+        let marks = MARKS
+            .map(|mark| self.producer(mark))
+            .into_iter()
+            .zip(values.into_iter().chain(previous.to_marks()))
+            .collect();
         let batch = Batch { sequence, marks, ..Batch::default() };
         match self.gateway.offer(Upload { batch, writes: Vec::new() }).await.ok()? {
             Verdict::Applied(_) => {
                 self.note_logged(progress);
                 Some(true)
             }
-            Verdict::Duplicate(_) | Verdict::Gap { .. } => Some(self.read().await.ok()? == (renewal, self.holder)),
+            Verdict::Duplicate(_) | Verdict::Gap { .. } => {
+                self.read().await.ok().map(|last| (last.number, last.holder) == (renewal, self.holder))
+            }
             _ => None,
         }
     }
@@ -139,6 +224,8 @@ impl Lease {
 
     /// Waits until this gateway holds the lease, and gives the number of that renewal.
     pub async fn acquire(&self) -> u64 {
+        self.note_attempt(false);
+        self.note_isolation(false);
         let mut seen = (0, Instant::now());
         loop {
             while self.is_idle() {
@@ -146,12 +233,12 @@ impl Lease {
                 seen.1 = Instant::now();
             }
             match self.read().await {
-                Ok((renewals, holder)) => {
+                Ok(Renewal { number: renewals, holder, is_stuck }) => {
                     if renewals != seen.0 {
                         seen = (renewals, Instant::now());
                     }
                     let is_free = renewals == 0 || holder == self.holder || seen.1.elapsed() > TAKEOVER_AFTER;
-                    if is_free && self.write(renewals + 1).await == Some(true) {
+                    if (is_free || is_stuck && self.is_rested()) && self.write(renewals + 1).await == Some(true) {
                         return renewals + 1;
                     }
                 }

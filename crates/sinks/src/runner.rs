@@ -28,6 +28,9 @@ use crate::{kafka, parquet, postgres, webhook};
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How often the backlog is measured, and the workers are told what they may delete.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+/// Another gateway may take over from one that has had no answer from the workers for this long, or no
+/// catalog from the store.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 const SURVEY_WAIT_MAX: Duration = Duration::from_secs(30);
 /// A sink gets this fraction of its `max_backlog` to come back under that. So neither a long shutdown of the cluster nor a
 /// wrong clock discards changes that the destination would take at once.
@@ -45,6 +48,9 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
     let lease = Lease::new(context.gateway.clone(), number);
     loop {
         let acquired = lease.acquire().await;
+        // The last holder's problem stands until this gateway has done better, so that the state does not flicker.
+        let mut inherited = context.gateway.problems_of_sources();
+        inherited.retain(|problem| problem.starts_with(&format!("{}is waiting", problem_prefix(&name))));
         let work = async {
             loop {
                 let sink = definitions.borrow_and_update().clone();
@@ -54,13 +60,14 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
                     target: Target { context: &context, name: &name, sink: &sink, run, progress: &lease.progress },
                     lease: &lease,
                 };
-                context.report(Vec::new());
+                context.report(std::mem::take(&mut inherited).into_iter().filter(|_| !sink.is_paused).collect());
                 tokio::select! {
                     Ok(()) = definitions.changed() => {}
                     never = runner.watch_backlog() => match never {},
                     never = runner.release_forks() => match never {},
                     never = runner.send_and_retry(), if !sink.is_paused => match never {},
                 }
+                lease.note_attempt(false);
             }
         };
         tokio::select! {
@@ -111,17 +118,30 @@ impl Runner<'_> {
         views.flat_map(|view| view.forks.clone()).collect()
     }
 
-    /// `None` unless it is over [`TEAM_LAG_QUIET`].
+    /// That of the team's twin A, which alone is read. `None` unless it is over [`TEAM_LAG_QUIET`].
     fn lag_of(&self, team: &TeamId) -> Option<Duration> {
         let cluster = self.target.context.gateway.uplink.cluster();
-        let lag = Duration::from_millis(cluster.status()?.teams.iter().find(|it| it.name == *team)?.lag_ms);
+        let team = cluster.status()?.teams.iter().find(|it| it.name == *team)?;
+        let lag = Duration::from_millis(team.twins.first().map_or(team.lag_ms, |twin| twin.lag_ms));
         (lag > TEAM_LAG_QUIET).then_some(lag)
+    }
+
+    fn has_newest_catalog(&self) -> bool {
+        let gateway = &self.target.context.gateway;
+        let held = gateway.delivery.catalogs().held().catalog.version;
+        gateway.uplink.cluster().newest().is_none_or(|newest| newest.catalog.version <= held)
+    }
+
+    /// Whether any epoch that has not been sent may have changes.
+    fn may_have_news(&self) -> bool {
+        let (cluster, sent) = (self.target.context.gateway.uplink.cluster(), self.target.known().position.sent);
+        cluster.newest().is_some_and(|newest| !cluster.was_quiet(sent, newest.epoch))
     }
 
     /// Measures the backlog whatever the destination and the workers do, and halts the sink if the backlog is too old or lost.
     async fn watch_backlog(&self) -> Infallible {
         let (mut within_limit, mut oldest, mut waits_for_forks) = (Instant::now(), self.target.known().oldest, false);
-        let (mut survey, mut asked) = (pin!(self.survey()), Instant::now());
+        let (mut survey, mut asked, mut had_catalog) = (pin!(self.survey()), Instant::now(), Instant::now());
         loop {
             let next_round = Instant::now() + SURVEY_INTERVAL;
             if let Ok(surveyed) = timeout(SURVEY_INTERVAL, &mut survey).await {
@@ -139,10 +159,18 @@ impl Runner<'_> {
             } else if asked.elapsed() > SURVEY_WAIT_MAX {
                 self.report(Some(format!("the workers of the pool {} do not answer", self.target.sink.pool)));
             }
+            let (now, silence) = (self.target.context.gateway.uplink.now(), self.backlogs.silence());
+            if self.has_newest_catalog() {
+                had_catalog = Instant::now();
+            }
+            self.lease.note_isolation(silence.max(had_catalog.elapsed()) > SILENCE_MAX);
+            if silence > TEAM_LAG_QUIET && self.may_have_news() {
+                oldest.get_or_insert(now - silence);
+            }
             // Each epoch that a team has yet to compute may have changes, and the log is kept for those.
             let forks = self.forks().into_iter().filter(|_| waits_for_forks).map(|(fork, _)| fork);
             let lags = forks.chain([TeamId::first(&self.target.sink.pool)]).filter_map(|team| self.lag_of(&team));
-            let (now, max_backlog) = (self.target.context.gateway.uplink.now(), self.target.sink.settings.max_backlog);
+            let max_backlog = self.target.sink.settings.max_backlog;
             let oldest = lags.map(|lag| now - lag).chain(oldest).min();
             self.target.progress.lock().unwrap().oldest = oldest;
             if oldest.is_none_or(|time| now.since(time) <= max_backlog) {
@@ -186,6 +214,7 @@ impl Runner<'_> {
             let before = self.target.known().position;
             let Err(error) = self.open_and_send().await;
             self.report(Some(format!("{error:#}")));
+            self.lease.note_attempt(true);
             backoff = if self.target.known().position > before { BACKOFF_MIN } else { (backoff * 2).min(BACKOFF_MAX) };
             sleep(backoff).await;
         }
@@ -220,6 +249,7 @@ impl Runner<'_> {
                 destination.commit(end).await?;
                 self.target.advance(end, 0);
             }
+            self.lease.note_attempt(false);
             self.report(hold.map(|hold| hold.reason).or_else(|| self.cause_of_wait(&outstanding)));
             if span.map(|span| span.upto) == outstanding.ready {
                 tokio::time::sleep_until(began + self.target.sink.settings.commit_interval * u32::from(span.is_some()))

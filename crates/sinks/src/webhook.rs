@@ -1,4 +1,7 @@
 //! Posts each event to a URL, as [Standard Webhooks](https://www.standardwebhooks.com) describes, one at a time.
+//!
+//! A receiver can't be asked what it has, so each event names the one before it. That is logged together with the position,
+//! so whoever goes on from there sends the same bodies.
 
 use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
@@ -14,7 +17,7 @@ use reqwest::{Client, redirect};
 use sha2::Sha256;
 
 use crate::destination::{Destination, Target};
-use crate::events::{Chunk, Event, Position};
+use crate::events::{Chunk, Event, Position, Previous};
 use crate::json::Members;
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
@@ -63,6 +66,11 @@ impl<'a> Webhook<'a> {
         let (mut body, view) = (Vec::new(), serde_json::Value::from(&*self.target.sink.views[0].name));
         write!(body, r#"{{"type":"row.{kind}","timestamp":"#)?;
         write_value(&Value::Int(chunk.time.0), Type::TimestampTz, &mut body);
+        match self.target.known().previous {
+            Previous::Nothing => write!(body, r#","previous_id":null"#)?,
+            Previous::Event(epoch, place) => write!(body, r#","previous_id":"{}""#, chunk.id_at(epoch, place))?,
+            Previous::Unknown => {}
+        }
         write!(body, r#","data":{{"view":{view},"epoch":{},"before":"#, chunk.epoch.0)?;
         self.members.write(rows, event.before, &mut body);
         body.extend_from_slice(br#","after":"#);
@@ -85,7 +93,8 @@ impl Destination for Webhook<'_> {
             // Many services put a key into the URL.
             let mut reply = request.send().await.map_err(reqwest::Error::without_url)?;
             ensure!(reply.status().is_success(), "the receiver answers {}", reply.status());
-            self.target.advance(chunk.position(event), 0);
+            let previous = Previous::Event(chunk.epoch, event.place);
+            self.target.progress.lock().unwrap().advance_past(chunk.position(event), previous);
             // The connection is used again only if the reply has been read.
             while let Ok(Some(_)) = reply.chunk().await {}
         }
