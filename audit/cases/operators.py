@@ -144,7 +144,7 @@ def holders(cluster, text):
 def expired_batch_stays_beside_other_table():
     """A batch that is stored in one object with a large batch of another table stays for as long as that table retains its own."""
     with Cluster(workers=1) as cluster:
-        cluster.run("CREATE TABLE visits (who TEXT) WITH (retention = '2 seconds'); CREATE TABLE readings (v TEXT); CREATE TABLE ticks (n INT PRIMARY KEY)")
+        cluster.run("CREATE TABLE visits (who TEXT) WITH (retention = '2 seconds'); CREATE TABLE readings (v TEXT); CREATE TABLE ticks (n INT PRIMARY KEY) WITH (on_conflict = 'replace')")
         who, later = "ann@example.com", "bob@sample.org"
         writes = [f"INSERT INTO visits VALUES ('{who}')", "INSERT INTO readings SELECT md5(i::text) FROM generate_series(1, 5000) i"]
         for request in writes if CONTROL else ["; ".join(writes)]:

@@ -40,7 +40,7 @@ def last_query_fails_after_the_commit():
 def past_is_refused_after_a_write():
     """Setting a table back to a past time, in one transaction, is refused, although no change of that transaction can be in that past."""
     with Cluster(workers=1) as cluster:
-        cluster.run("CREATE TABLE rates (lane INT PRIMARY KEY, price INT) WITH (history = '1 day'); INSERT INTO rates VALUES (1, 100)")
+        cluster.run("CREATE TABLE rates (lane INT PRIMARY KEY, price INT) WITH (on_conflict = 'replace', history = '1 day'); INSERT INTO rates VALUES (1, 100)")
         [[then]] = cluster.run("SELECT now() FROM rates")
         cluster.run("INSERT INTO rates VALUES (1, 0), (2, 0)")
         restore = f"INSERT INTO rates SELECT * FROM rates FOR SYSTEM_TIME AS OF TIMESTAMPTZ '{then}'"

@@ -159,7 +159,8 @@ async fn a_topic_made_anew_under_a_slow_gateway_is_an_error() {
 async fn replace_topic(halt: fn(&mut Cluster), go_on: fn(&mut Cluster)) {
     let broker = Mock::start(1);
     let (_directory, mut cluster) = cluster(|layout| layout).await;
-    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+    let create =
+        format!("CREATE TABLE t (id INT PRIMARY KEY) WITH (on_conflict = 'replace', {})", source(broker.address()));
     cluster.client().sql(&create).await.unwrap();
     Producer::new(broker.address(), &[]).send([event(0, 1)]).await;
     until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
