@@ -227,6 +227,9 @@ impl Vigil {
 
     fn hear(&mut self, event: Event, network: &mut Network) {
         let (Event::Message(peer, _) | Event::Closed(peer)) = &event;
+        if let (Event::Message(Peer::Dialed(_), Message::Knock(incarnation)), Some(watched)) = (&event, &self.watched) {
+            network.send(&watched.peer, Message::Reached(*incarnation));
+        }
         // Any other caller is hung up on, and looks for the leader again.
         let Some(watched) = self.watched.as_mut().filter(|watched| watched.peer == *peer) else {
             return network.close(peer);
@@ -234,6 +237,14 @@ impl Vigil {
         match (&event, &watched.call) {
             (&Event::Message(_, Message::Resting(next_entry)), _) => {
                 self.word_of_rest.send_replace(Some(Resting { next_entry, heard: Instant::now() }));
+            }
+            (Event::Message(_, Message::KnockFor(address, incarnation)), _) => {
+                // An earlier knock may have left a connection that leads nowhere.
+                let worker = Peer::Dialed(address.clone());
+                if worker != *peer {
+                    network.close(&worker);
+                    network.send(&worker, Message::Knock(*incarnation));
+                }
             }
             (Event::Message(..), _) => watched.call = Call::Answered,
             (Event::Closed(_), Call::First) => self.watched = None,

@@ -22,6 +22,7 @@ mod status;
 mod stops;
 mod tls;
 mod turns;
+mod worker_access;
 
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};

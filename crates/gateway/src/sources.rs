@@ -148,13 +148,14 @@ impl Gateway {
     }
 
     /// Often only the gateway that does a source's work can know its problems, and every gateway's status must show them.
-    /// The same goes for a store that does not take its batches.
+    /// The same goes for a store that does not take its batches, and for workers that it can't reach.
     pub(crate) async fn share_problems(self) {
         let none = freshet_protocol::gateway::Problems::default();
         let (mut shared, mut shared_at) = (none.clone(), Instant::now());
         loop {
             let (Report { problems: of_sources, held_up }, of_store) = (self.source_problems.all(), self.store_delay());
-            let problems = freshet_protocol::gateway::Problems { of_sources, held_up, of_store };
+            let problems =
+                freshet_protocol::gateway::Problems { of_sources, held_up, of_store, of_workers: self.worker_access() };
             if problems != shared || problems != none && shared_at.elapsed() >= PROBLEMS_INTERVAL {
                 self.uplink.share_problems(problems.clone());
                 (shared, shared_at) = (problems, Instant::now());

@@ -135,6 +135,7 @@ impl Gateway {
             }
         }
         cluster.problems.extend(self.access.problem());
+        cluster.problems.extend(self.problems_of_worker_access());
         cluster.problems.extend(source_problems);
         let is_behind = |visible: Epoch| {
             let unseen = self.uplink.cluster().at_or_after(visible.next());

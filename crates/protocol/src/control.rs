@@ -190,6 +190,9 @@ pub struct Vitals {
     pub store_wait_ms: u32,
     /// For how long the store has answered none of its reads, although it has repeated them.
     pub store_silence_ms: u32,
+    /// For how long its process has waited for a small read and write, which it tries once the store keeps it waiting. It
+    /// goes on until they are served, whether or not the worker stays a member.
+    pub store_probe_ms: Option<u32>,
     /// Why the store refuses its writes, if it keeps doing so.
     pub store_refusal: Option<String>,
     /// Such as a damaged object, by name.

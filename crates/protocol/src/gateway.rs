@@ -442,6 +442,17 @@ pub struct Problems {
     pub held_up: Vec<(TableId, CatalogVersion)>,
     /// Why the store does not take its batches, if it does not.
     pub of_store: Option<String>,
+    pub of_workers: WorkerAccess,
+}
+
+/// How a gateway fares with workers that the leader hears, and that some gateway can't reach.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerAccess {
+    pub problems: Vec<String>,
+    /// The teams whose results it does not get, not even through other workers.
+    pub lost_teams: Vec<TeamId>,
+    /// Those of other gateways' lost teams whose results it does get.
+    pub served_teams: Vec<TeamId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -80,4 +80,8 @@ pub enum Message {
     Witness(Witness),
     /// Coordinator to a worker or gateway that it has not admitted.
     Admission(Admission),
+    /// Leader to standby: send a [`Message::Knock`] to this worker, whom the leader does not hear.
+    KnockFor(Address, u64),
+    /// Standby to leader: the worker of this incarnation has answered that knock.
+    Reached(u64),
 }

@@ -11,6 +11,7 @@
 //!   the first can't replace or delete any of its objects, however late their requests arrive. Nor does the new
 //!   cluster delete what the first has left.
 
+mod access;
 mod block;
 mod bookmark;
 mod bulk;

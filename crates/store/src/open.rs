@@ -24,8 +24,8 @@ use crate::{Identity, Place, Store, StoreError};
 /// The first object in every store. In every format, it holds the store's format, [`MAGIC`] and the format's revision.
 const MARKER: &str = "cluster";
 const MAGIC: [u8; 7] = *b"freshet";
-const PROBE: &str = "probe";
-const PROBE_BYTES: &[u8] = b"freshet";
+pub(crate) const PROBE: &str = "probe";
+pub(crate) const PROBE_BYTES: &[u8] = b"freshet";
 /// An object in a bucket that is written only once. A copy of it has a later time of modification.
 const ORIGIN: &str = "origin";
 /// S3 gives times of modification in whole seconds.

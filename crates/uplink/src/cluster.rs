@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::{LateBatch, Problems, Sealed, Sequence};
 use freshet_protocol::row_filters::{FilterUse, FilterUses, RowFilterId};
-use freshet_protocol::status::{ClusterState, Status};
+use freshet_protocol::status::{ClusterState, Status, WorkerState};
 use freshet_protocol::team::{Replica, Twin};
-use freshet_protocol::{Epoch, Name, Numbering, Owners, PublicEpoch, TableId, TeamId, Timestamp};
+use freshet_protocol::{Epoch, Name, Numbering, Owners, PublicEpoch, Rank, TableId, TeamId, Timestamp};
 use tokio::time::Instant;
 
 use crate::caught_up::History;
@@ -39,6 +39,8 @@ pub struct Cluster {
     pub refusal: Option<String>,
     /// Of each replica that has had members, until its team is closed.
     pub placements: BTreeMap<Replica, Arc<Placement>>,
+    /// The members that this gateway has not heard for long on their own connections, although it asks them.
+    pub(crate) unreached: BTreeMap<Replica, Vec<Rank>>,
     /// The problems of each other gateway, and when it told them.
     problems: BTreeMap<Name, (Problems, Instant)>,
     pub(crate) caught_up: History,
@@ -199,6 +201,18 @@ impl Cluster {
     pub(crate) fn set_problems(&mut self, gateway: Name, problems: Problems) {
         self.problems.retain(|_, (_, told)| told.elapsed() < PROBLEMS_AGE_MAX);
         self.problems.insert(gateway, (problems, Instant::now()));
+    }
+
+    /// The workers of a team that the leader hears, and that this gateway has long been unable to reach.
+    pub fn unreached_workers(&self, team: &TeamId) -> Vec<Name> {
+        let is_active = |name: &&Name| {
+            let mut workers = self.status().into_iter().flat_map(|status| &status.workers);
+            workers.any(|worker| worker.name == **name && worker.state != WorkerState::Down)
+        };
+        let ranks = self.unreached.iter().filter(|(replica, _)| replica.team == *team);
+        let ranks = ranks.flat_map(|(replica, ranks)| ranks.iter().map(move |rank| (replica, rank)));
+        let names = ranks.filter_map(|(replica, rank)| self.placements.get(replica)?.names.get(rank.index()));
+        names.filter(is_active).cloned().collect()
     }
 
     /// The last one heard, however old.

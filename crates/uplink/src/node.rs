@@ -23,6 +23,8 @@ use crate::{Answers, Cluster, Placement, Upload};
 
 /// Between greetings to the leader, and between attempts to ask a worker that could not be asked.
 const TICK: Duration = Duration::from_millis(100);
+/// A worker that has spoken this recently was not cut off together with one whose answer has just become overdue.
+const HEARD_WITHIN: Duration = Duration::from_secs(2);
 
 pub(crate) enum Command {
     Ingest(Upload, Waiter),
@@ -48,6 +50,8 @@ pub(crate) struct Node {
     prolonged_uses: Vec<FilterUse>,
     /// By replica.
     questions: BTreeMap<Replica, Questions>,
+    /// The workers that have spoken within [`HEARD_WITHIN`], and when last.
+    heard: BTreeMap<Address, Instant>,
     /// How many entries `questions` has ever had.
     replicas_met: usize,
     /// Each other reference is a [`crate::Staging`].
@@ -73,6 +77,7 @@ impl Node {
             requests: Requests::default(),
             prolonged_uses: Vec::new(),
             questions: BTreeMap::new(),
+            heard: BTreeMap::new(),
             replicas_met: 0,
             stagings: Arc::default(),
         }
@@ -154,6 +159,7 @@ impl Node {
                     questions.heard(&from);
                 }
                 self.note_answer(&from, answer);
+                self.heard.insert(from, Instant::now());
             }
             LinkEvent::Other(Event::Message(_, Message::AnswerFrom(from, answer))) => {
                 self.note_answer(&from, answer);
@@ -243,9 +249,28 @@ impl Node {
         if self.born().is_none() {
             self.segments.expire(now);
         }
+        self.heard.retain(|_, when| now - *when < HEARD_WITHIN);
+        let (outsiders, mut unreached) = (self.relays(), BTreeMap::new());
         for (replica, questions) in &mut self.questions {
-            questions.tick(self.cluster.borrow().computed_by(replica).unwrap_or_default(), now);
+            questions.tick(self.cluster.borrow().computed_by(replica).unwrap_or_default(), &outsiders, now);
+            let ranks = questions.unreached(now);
+            unreached.extend((!ranks.is_empty()).then(|| (replica.clone(), ranks)));
         }
+        // Nobody waits for this, so nobody is woken.
+        self.cluster.send_if_modified(|cluster| {
+            cluster.unreached = unreached;
+            false
+        });
+    }
+
+    /// The members of any replica that a detour may lead through: those that have just been heard, if any have.
+    fn relays(&self) -> Vec<Address> {
+        if !self.questions.values().any(Questions::has_doubts) {
+            return Vec::new();
+        }
+        let undoubted = || self.questions.values().flat_map(Questions::undoubted).cloned();
+        let heard = Vec::from_iter(undoubted().filter(|member| self.heard.contains_key(member)));
+        if heard.is_empty() { undoubted().collect() } else { heard }
     }
 
     /// The epoch to name a new segment by. There is none without a leader, since the log refuses a stale one.

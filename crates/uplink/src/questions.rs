@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Answers;
-use crate::detours::Detours;
+use crate::detours::{Detours, Relays};
 
 /// It doubles each time that it runs out, so an answer that is merely large gets through in the end.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -97,9 +97,9 @@ impl Questions {
             return;
         }
         let ranks: BTreeMap<_, _> = members.iter().cloned().zip((0..).map(Rank)).collect();
-        let gone = self.members.drain(..).filter(|address| !ranks.contains_key(address));
-        self.actions.extend(gone.map(Action::Close));
-        self.detours.retain(|address| ranks.contains_key(address));
+        let gone = Vec::from_iter(self.members.drain(..).filter(|address| !ranks.contains_key(address)));
+        self.detours.forget(&gone);
+        self.actions.extend(gone.into_iter().map(Action::Close));
         (self.generation, self.members, self.ranks) = (generation, members, ranks);
         self.owners = None;
         for inquiry in std::mem::take(&mut self.open).into_values() {
@@ -117,6 +117,20 @@ impl Questions {
     /// A worker has said something on its own connection.
     pub fn heard(&mut self, from: &Address) {
         self.detours.heard(from);
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        !self.detours.is_empty()
+    }
+
+    /// The members that could relay another replica's questions, as far as is known.
+    pub fn undoubted(&self) -> impl Iterator<Item = &Address> {
+        self.members.iter().filter(|member| !self.detours.is_in_doubt(member))
+    }
+
+    /// The members that have not been heard on their own connections for long, although they were asked.
+    pub fn unreached(&self, now: Instant) -> Vec<Rank> {
+        self.detours.unreached(now).map(|member| self.ranks[member]).collect()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -159,20 +173,20 @@ impl Questions {
         }
     }
 
-    /// `computed` is the newest epoch that every worker is said to have finished.
-    pub fn tick(&mut self, computed: Epoch, now: Instant) {
+    /// `computed` is the newest epoch that every worker is said to have finished. `outsiders` are as in [`Relays`].
+    pub fn tick(&mut self, computed: Epoch, outsiders: &[Address], now: Instant) {
         self.open.retain(|_, inquiry| !inquiry.reply.is_closed());
         let overdue: BTreeSet<Rank> = self.open.values_mut().flat_map(|open| open.overdue(computed, now)).collect();
         for rank in overdue {
             let member = self.members[rank.index()].clone();
             self.ask_again(rank);
-            if self.detours.doubt(&member, &self.members, now) {
+            if self.detours.doubt(&member, Relays { members: &self.members, outsiders }, now) {
                 self.probe(member);
             }
         }
         for member in self.detours.take_silent(now) {
             if self.detours.via(&member).is_none() {
-                self.detours.divert(&member, &self.members);
+                self.detours.divert(&member, Relays { members: &self.members, outsiders });
                 self.ask_again(self.ranks[&member]);
             }
             self.probe(member);
@@ -287,13 +301,13 @@ mod tests {
         questions.actions();
         answer(&mut questions, "a", 2, Reply::Superseded);
         questions.closed(&"b".into());
-        questions.tick(Epoch(4), now);
+        questions.tick(Epoch(4), &[], now);
         assert_eq!(actions(&mut questions), ["ask a 2", "ask b 2"]);
         answer(&mut questions, "a", 2, Reply::TooOld);
-        questions.tick(Epoch(4), now + PATIENCE_MAX);
-        questions.tick(Epoch(5), now + PATIENCE_MAX);
+        questions.tick(Epoch(4), &[], now + PATIENCE_MAX);
+        questions.tick(Epoch(5), &[], now + PATIENCE_MAX);
         assert!(questions.actions().is_empty(), "an answer is not overdue before its epoch is computed");
-        questions.tick(Epoch(5), now + PATIENCE_MAX + PATIENCE);
+        questions.tick(Epoch(5), &[], now + PATIENCE_MAX + PATIENCE);
         assert_eq!(actions(&mut questions), ["close b", "ask b 0", "ask b 2"]);
     }
 
@@ -301,14 +315,14 @@ mod tests {
     fn a_member_that_stays_silent_is_asked_through_another_until_it_is_heard_again() {
         let ((mut questions, _answers), now) = (asking(), Instant::now());
         answer(&mut questions, "a", 2, Reply::TooOld);
-        [now, now + PATIENCE].into_iter().for_each(|now| questions.tick(Epoch(5), now));
+        [now, now + PATIENCE].into_iter().for_each(|now| questions.tick(Epoch(5), &[], now));
         questions.actions();
         let now = now + PATIENCE + Duration::from_secs(1);
-        questions.tick(Epoch(5), now);
+        questions.tick(Epoch(5), &[], now);
         assert_eq!(actions(&mut questions), ["close b", "ask b 0", "ask b 2 via a"]);
         questions.closed(&"a".into());
         answer(&mut questions, "b", 0, Reply::Superseded);
-        questions.tick(Epoch(5), now);
+        questions.tick(Epoch(5), &[], now);
         assert_eq!(actions(&mut questions), ["ask b 2"]);
     }
 }

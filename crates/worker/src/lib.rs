@@ -28,6 +28,7 @@ mod questions;
 mod rates;
 mod seats;
 mod spilling;
+mod store_probe;
 #[cfg(test)]
 mod tests_of_holdings;
 mod thread;

@@ -15,7 +15,7 @@ use freshet_protocol::runs::RunError;
 use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -30,6 +30,7 @@ use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
 use crate::rates::ViewRates;
 use crate::spilling::CacheOrders;
+use crate::store_probe::StoreProbe;
 use crate::timeline::Timeline;
 use crate::vitals::{Pulse, TICK};
 use crate::{Compute, Config};
@@ -157,7 +158,8 @@ async fn work(
     shutdown: BoxFuture<'_, ()>,
 ) -> Exit {
     let mut leader = LeaderLink::new(store.clone());
-    let mut worker = Worker::new(config, store, network, compute);
+    let mut worker = Worker::new(config, store.clone(), network, compute);
+    let mut probe = pin!(Fuse::terminated());
     let (mut pulse, mut leader_heard) = (Pulse::new(Instant::now()), Instant::now());
     let mut reported = Progress::default();
     let (mut shutdown, mut next_tick) = (pin!(shutdown.fuse()), pin!(sleep_until(pulse.due())));
@@ -184,6 +186,9 @@ async fn work(
                 if pulse.window(now) >= HEARTBEAT {
                     worker.note_traffic(pulse.window(now));
                     let vitals = worker.take_vitals(now, pulse.take_frozen(now));
+                    if vitals.store_probe_ms.is_some() && probe.is_terminated() && worker.config.replica.is_first() {
+                        probe.set(store.until_accessible().fuse());
+                    }
                     leader.send(&mut worker.network, Message::Report(Report::Heartbeat(vitals.into())));
                 }
                 if worker.lost_since.is_some_and(|since| now - since > LAST_WORDS) {
@@ -191,6 +196,7 @@ async fn work(
                 }
                 worker.exit |= worker.progress.draining && now - leader_heard > LEADERLESS_EXIT;
             }
+            () = &mut probe => *worker.config.process.store_probe() = StoreProbe::Served(Instant::now()),
             wake = poll_fn(|cx| poll_job(cx, job)) => worker.wake(wake),
             (peer, query, reply) = poll_fn(|cx| questions.poll_read(cx)) => worker.finish_read(peer, query, reply),
             event = leader.recv(network) => match event {
@@ -444,6 +450,8 @@ impl Worker {
             .filter(|member| member.is_running())
             .and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
+        let waited = now - waiting.max(self.awoke);
+        let probed = self.config.process.store_probe().observe(now, waited);
         let advances = self.member.as_ref().map_or(0, |member| member.pipeline.advances);
         let is_stuck = std::mem::replace(&mut self.vitals.advances, advances) == advances && !is_idle;
         self.vitals.stuck = if is_stuck { self.vitals.stuck + HEARTBEAT.mul_f32(pace.busy) } else { Duration::ZERO };
@@ -457,7 +465,8 @@ impl Worker {
             cpu_quota: self.compute.cpu_quota(),
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
-            store_wait_ms: (now - waiting.max(self.awoke)).as_millis() as u32,
+            store_wait_ms: waited.as_millis() as u32,
+            store_probe_ms: probed.map(|began| (now - began.max(self.awoke)).as_millis() as u32),
             store_silence_ms: self.store.silence().min(now - self.awoke).as_millis() as u32,
             store_refusal: self.store.write_failure(REFUSAL_MIN),
             usage: self.compute.usage(&self.store),

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::Exit;
 use crate::node::Worker;
+use crate::store_probe::StoreProbe;
 
 /// A seat with work claims this share of the budget beyond its state, so that one which is only beginning can grow.
 const HEADROOM_SHARE: f64 = 1.0 / 16.0;
@@ -36,6 +37,8 @@ struct Shared {
     is_draining: AtomicBool,
     /// The share of the memory budget that each seat could use. They may add up to more or less than 1.
     claims: Mutex<BTreeMap<Replica, f64>>,
+    /// Any seat may call for it. The first seat carries it out, since the others may be closed meanwhile.
+    store_probe: Mutex<StoreProbe>,
 }
 
 impl Process {
@@ -97,6 +100,10 @@ impl Process {
 
     pub(crate) fn is_draining(&self) -> bool {
         self.0.is_draining.load(Relaxed)
+    }
+
+    pub(crate) fn store_probe(&self) -> MutexGuard<'_, StoreProbe> {
+        self.0.store_probe.lock().expect("bookkeeping can't panic")
     }
 
     fn claims(&self) -> MutexGuard<'_, BTreeMap<Replica, f64>> {

@@ -2,11 +2,15 @@
 //!
 //! So it stops writing for a moment, and a standby takes over and tries. It first logs how much it could reach: a
 //! successor that does no worse knows that the rest is really gone, and carries on with what there is.
+//!
+//! A pool other than the default one must not cost the others a change of leader in vain. So the leader yields for it only
+//! once a standby has reached one of its silent workers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_protocol::DEFAULT_POOL;
-
+use freshet_protocol::control::Identity;
+use freshet_protocol::{DEFAULT_POOL, Message, Name};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -25,6 +29,19 @@ const YIELD_INTERVAL: Duration = Duration::from_secs(8);
 /// in one outage, up to the limit. If another coordinator has tried, it waits that long at once.
 const SERVING_BACKOFF: u32 = 4;
 const SERVING_YIELD_INTERVAL: Duration = Duration::from_secs(300);
+/// While a pool is silent, the standbys knock at one of its workers this often. A team that can go on without them has by then.
+const KNOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// A pool that has been silent for this long is among the problems.
+const SILENCE_REPORTED_AFTER: Duration = Duration::from_secs(3);
+
+/// Most workers of a pool with views do not answer.
+struct Silence {
+    since: Instant,
+    knocks: u32,
+    /// The incarnation of the worker that the standbys last knocked at.
+    knocked: Option<u64>,
+    is_reached_by_standby: bool,
+}
 
 #[derive(Debug, PartialEq)]
 pub enum Response {
@@ -43,11 +60,20 @@ pub struct CutOff {
     offered: Option<(Instant, Duration)>,
     /// How long the last entry took.
     pub entry_took: Duration,
+    /// By pool.
+    silences: BTreeMap<Name, Silence>,
 }
 
 impl CutOff {
     pub fn new(now: Instant, predecessor: Option<Reach>) -> CutOff {
-        CutOff { leading_since: now, predecessor, yielded: None, offered: None, entry_took: Duration::ZERO }
+        let (yielded, offered, entry_took, silences) = Default::default();
+        CutOff { leading_since: now, predecessor, yielded, offered, entry_took, silences }
+    }
+
+    pub fn note_reached_by_standby(&mut self, incarnation: u64) {
+        for silence in self.silences.values_mut().filter(|silence| silence.knocked == Some(incarnation)) {
+            silence.is_reached_by_standby = true;
+        }
     }
 
     fn respond(&mut self, now: Instant, reach: Reach, serves_others: bool) -> Response {
@@ -74,26 +100,64 @@ impl CutOff {
 impl Leader {
     pub(super) fn respond_to_isolation(&mut self, now: Instant) -> Response {
         let any_gateway = self.ledger.ingested_rows == 0 || now - self.gateway_heard <= YIELD_FOR;
-        let steering = &self.default_crew().steering;
-        let (mut members, mut cut_off) = (0, 0);
-        for (crew, ledger) in self.crews_of(DEFAULT_POOL).map(|crew| (crew, self.ledger.replica(&crew.id))) {
-            members += ledger.members.workers.len();
-            let is_cut_off = |crew: &Crew| crew.steering.is_cut_off(now, &self.ledger.replica(&crew.id));
-            let is_lost = is_cut_off(crew) && self.started_twin_of(crew).is_none_or(is_cut_off);
-            cut_off += if is_lost { ledger.members.workers.len() } else { 0 };
-        }
-        if any_gateway && 2 * cut_off <= members {
+        self.review_silences(now);
+        let silences = &self.cut_off.silences;
+        let is_default_lost = silences.contains_key(DEFAULT_POOL);
+        if any_gateway && !is_default_lost && !silences.values().any(|silence| silence.is_reached_by_standby) {
             self.cut_off.offered = None;
             return Response::CarryOn;
         }
-        let workers = steering.roster.in_touch(now);
+        // Only the default pool counts, so that a successor never keeps the lead for another pool at its cost.
+        let workers = self.default_crew().steering.roster.in_touch(now);
         let is_served = |crew: &Crew| {
             !crew.id.team.is_in_default_pool()
                 && self.ledger.has_views(&crew.id.team)
                 && !crew.steering.is_recovering(now, &self.ledger.replica(&crew.id))
         };
-        let serves_others = any_gateway && self.crews.values().any(is_served);
+        let serves_others = any_gateway && (!is_default_lost || self.crews.values().any(is_served));
         self.cut_off.respond(now, Reach { any_gateway, workers }, serves_others)
+    }
+
+    /// For the status.
+    pub(super) fn silent_pools(&self, now: Instant) -> impl Iterator<Item = String> {
+        let lasting = self.cut_off.silences.iter().filter(move |(_, it)| now - it.since > SILENCE_REPORTED_AFTER);
+        lasting
+            .map(|(pool, _)| format!("most workers of the pool {pool} do not answer coordinator {}", self.config.name))
+    }
+
+    fn review_silences(&mut self, now: Instant) {
+        let mut before = std::mem::take(&mut self.cut_off.silences);
+        let is_yielding_for_others = before.values().any(|silence| silence.is_reached_by_standby);
+        for pool in self.crews.keys().filter(|replica| replica.is_first()).map(|first| first.team.pool()) {
+            let Some(workers) = self.silent_workers(now, pool) else { continue };
+            let fresh = Silence { since: now, knocks: 0, knocked: None, is_reached_by_standby: false };
+            if pool == DEFAULT_POOL && !before.contains_key(pool) && is_yielding_for_others {
+                // The waits of another pool's outage must not delay the help for this one.
+                self.cut_off.offered = None;
+            }
+            let mut silence = before.remove(pool).unwrap_or(fresh);
+            if pool != DEFAULT_POOL && now - silence.since >= KNOCK_INTERVAL * (silence.knocks + 1) {
+                let worker = &workers[silence.knocks as usize % workers.len()];
+                (silence.knocks, silence.knocked) = (silence.knocks + 1, Some(worker.incarnation));
+                let knock = Message::KnockFor(worker.address.clone(), worker.incarnation);
+                self.outbox.extend(self.rest.standbys.iter().map(|standby| (standby.clone(), knock.clone())));
+            }
+            self.cut_off.silences.insert(pool.into(), silence);
+        }
+    }
+
+    /// The members that the leader does not hear, if their teams are most of a pool that anything waits for.
+    fn silent_workers(&self, now: Instant, pool: &str) -> Option<Vec<Identity>> {
+        let is_cut_off = |crew: &Crew| crew.steering.is_cut_off(now, &self.ledger.replica(&crew.id));
+        let size = |crew: &Crew| self.ledger.replica(&crew.id).members.workers.len();
+        let is_lost = |crew: &&Crew| is_cut_off(crew) && self.started_twin_of(crew).is_none_or(is_cut_off);
+        let lost = Vec::from_iter(self.crews_of(pool).filter(is_lost));
+        let (all, cut_off): (usize, usize) =
+            (self.crews_of(pool).map(size).sum(), lost.iter().copied().map(size).sum());
+        let is_awaited = pool == DEFAULT_POOL || self.crews_of(pool).any(|crew| self.ledger.has_views(&crew.id.team));
+        let silent =
+            lost.into_iter().flat_map(|crew| crew.steering.silent_members(now, &self.ledger.replica(&crew.id)));
+        (is_awaited && 2 * cut_off > all).then(|| silent.collect())
     }
 }
 

@@ -16,7 +16,7 @@ use super::turns::Bulk;
 use super::workers::Crew;
 use crate::steer::{
     BUSY_MAX, Change, Deal, Dealer, Demand, Hand, Known, MoveCost, Outlook, RECONNECT_GRACE, Sharers, Sides, Twinning,
-    busy_on_fewer, machines,
+    busy_on_fewer,
 };
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
@@ -278,8 +278,7 @@ impl Leader {
             let is_kept_out =
                 home.and_then(|crew| crew.steering.roster.get(&name)).is_some_and(|seat| seat.is_kept_out(now));
             let is_willing = roster.is_alive(now, known) && known.is_reachable() && !known.progress.draining;
-            let machine = machines(std::slice::from_ref(&known.identity))[0].into();
-            Hand { name, machine, is_fit: is_willing && !is_kept_out }
+            Hand { name, machine: known.machine().into(), is_fit: is_willing && !is_kept_out && !known.is_unfit() }
         };
         let mut workers: Vec<&Known> = roster.iter().collect();
         workers.sort_by_key(|known| &known.identity.address);

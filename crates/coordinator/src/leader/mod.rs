@@ -6,6 +6,7 @@
 mod cut_off;
 mod dealing;
 mod door;
+mod fitness;
 mod gateways;
 mod gauge;
 mod lease;
@@ -62,7 +63,7 @@ pub struct Leader {
     /// The teams that a worker has called for, and that the next entry is to open.
     unopened: BTreeSet<Replica>,
     dealers: dealing::Dealers,
-    congestion: crate::steer::Congestion,
+    fitness: crate::steer::Fitness,
     twin_closures: BTreeMap<TeamId, twins::Closure>,
     pub door: door::Door,
     gateways: BTreeSet<Peer>,
@@ -131,7 +132,7 @@ impl Leader {
             ledger,
             config,
             dealers: Default::default(),
-            congestion: Default::default(),
+            fitness: Default::default(),
             twin_closures: BTreeMap::new(),
             door: door::Door::default(),
             gateways: BTreeSet::new(),
@@ -193,6 +194,10 @@ impl Leader {
             }
             Message::StandbyProblem(problem) => {
                 self.standby_problems.insert(peer.clone(), problem);
+                true
+            }
+            Message::Reached(incarnation) => {
+                self.cut_off.note_reached_by_standby(incarnation);
                 true
             }
             // The connection was made only for this answer. On any other, it is our own knock at our own address.

@@ -90,6 +90,7 @@ impl Leader {
             self.timekeeper.problem(now),
         ];
         let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());
+        let of_workers = of_workers.chain(self.fitness.problems()).chain(self.silent_pools(now));
         let problems: BTreeSet<_> =
             of_workers.chain(shortages).chain(of_coordinators).chain(self.stalled_builds(now, &teams)).collect();
         let of_default = TeamStatus::of_pool(&teams, DEFAULT_POOL).expect("there is a default team");

@@ -238,7 +238,7 @@ impl Leader {
         let opened = std::mem::take(&mut self.unopened).into_iter().filter(|name| !self.ledger.is_open(name));
         let mut records: Vec<_> = opened.map(|name| Record::Replica(name, ReplicaRecord::Opened(Vec::new()))).collect();
         let mut unused = self.ledger.generation.next();
-        self.review_congestion(now);
+        self.review_fitness(now);
         for name in self.crews.keys().cloned().collect::<Vec<_>>() {
             // It may not stop a replan that this entry ends.
             if seal
@@ -275,14 +275,6 @@ impl Leader {
         }
         self.open_and_close_twins(now, new_rules.is_some(), &mut records);
         records
-    }
-
-    fn review_congestion(&mut self, now: Instant) {
-        let rosters = self.crews.values().map(|crew| &crew.steering.roster);
-        let alive = rosters.flat_map(|roster| roster.iter().filter(move |known| roster.is_alive(now, known)));
-        let waits = alive.map(|known| crate::steer::Wait::of(&known.identity, Some(&known.vitals)));
-        let is_congested = self.congestion.review(now, waits);
-        self.crews.values_mut().for_each(|crew| crew.steering.note_congestion(is_congested));
     }
 
     fn close_or_reopen(&self, now: Instant, name: &Replica) -> Option<ReplicaRecord> {

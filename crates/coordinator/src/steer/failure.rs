@@ -9,7 +9,7 @@ use freshet_protocol::control::{Fault, Identity, Order};
 use freshet_protocol::{Generation, Name, Rank};
 use tokio::time::Instant;
 
-use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
+use super::storeless::{StoreWaits, Wait};
 use super::warden::{Stall, Stops, Warden};
 use super::{Known, Roster, Sharers};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
@@ -46,8 +46,6 @@ const METERING_LAG: Duration = Duration::from_secs(3);
 const HEARING: Duration = Duration::from_millis(250);
 /// A lost connection is put down to chance, unless the same worker was involved in one this recently.
 const REPEAT_OFFENCE: Duration = Duration::from_secs(30);
-/// A member that misreads gets an epoch through now and then, which ends its complaint for less than this.
-const MISREADING_LULL: Duration = Duration::from_secs(1);
 /// Longer than a worker is ever kept out, so that its record is still known when it comes back.
 const QUARREL_MEMORY: Duration = Duration::from_secs(180);
 /// A generation that can only fail again is retried this often.
@@ -69,19 +67,10 @@ pub enum Diagnosis {
 struct Case {
     generation: Generation,
     ailing_since: Option<Instant>,
-    misreading: Option<Misreading>,
     /// How many members are lost, and when that last rose.
     losses: Option<(usize, Instant)>,
     /// When all members had loaded their vnodes, and [`Doctor::essential_bytes`] until then.
     loaded: Option<(Instant, u64)>,
-}
-
-/// A run of complaints about damage, all by one member.
-#[derive(Clone, Copy)]
-struct Misreading {
-    rank: Rank,
-    first: Instant,
-    last: Instant,
 }
 
 /// Some members have asked to leave, and are kept because the others lack the memory.
@@ -102,8 +91,6 @@ pub struct Doctor {
     pub warden: Warden,
     /// Since when joiners have waited for the members to flush their state, and when those were last told to.
     delayed_join: Option<(Instant, Option<Instant>)>,
-    /// When a member last found damage that another has taken over reading.
-    second_opinion: Option<Instant>,
     /// The memory that the team's state takes at the least, as last reported by a generation that had loaded all of it.
     pub essential_bytes: u64,
     /// As of the last examination.
@@ -123,7 +110,6 @@ impl Doctor {
             quarrels: Vec::new(),
             warden: Warden::default(),
             delayed_join: None,
-            second_opinion: None,
             essential_bytes: checkpoint.essential_bytes,
             sharers: Sharers::default(),
             shortage: None,
@@ -132,12 +118,11 @@ impl Doctor {
     }
 
     /// A closed connection is a dead process. Silence, theirs or ours as they hear it, could be our own isolation.
-    pub fn is_cut_off(&self, now: Instant, roster: &Roster, members: &Members) -> bool {
-        let silent = |worker: &&Identity| match roster.get(&worker.name) {
+    pub fn is_silent(&self, now: Instant, roster: &Roster, member: &Identity) -> bool {
+        match roster.get(&member.name) {
             Some(known) => roster.is_fading(now, known, 0.75),
             None => now - self.leading_since > RECONNECT_GRACE * 3 / 4,
-        };
-        2 * members.workers.iter().filter(silent).count() > members.workers.len()
+        }
     }
 
     pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &ReplicaLedger, stall: Stall) -> Diagnosis {
@@ -165,9 +150,9 @@ impl Doctor {
                 storeless.clear();
             }
         }
-        storeless.extend(self.misreader(now, roster, members));
-        let hung = self.hung_members(now, roster, members);
-        storeless.extend(&hung);
+        let unfit = self.unfit_members(now, roster, members);
+        storeless.retain(|rank| !unfit.contains(rank));
+        storeless.extend(&unfit);
         let stops = self.warden.review(now, roster, ledger, stall);
         if !members.workers.is_empty()
             && lost.is_empty()
@@ -211,7 +196,7 @@ impl Doctor {
         } else {
             return Diagnosis::Unclear;
         };
-        blamed.extend(hung.iter().filter(|rank| !blamed.contains(rank)).collect::<Vec<_>>());
+        blamed.extend(unfit.iter().filter(|rank| !blamed.contains(rank)).collect::<Vec<_>>());
         // A process that has restarted takes its predecessor's place, so that nothing else has to move.
         let stays = |(rank, worker): (Rank, &Identity)| {
             let known = roster.get(&worker.name)?;
@@ -228,8 +213,7 @@ impl Doctor {
             workers.extend(newcomers);
             if workers.is_empty() {
                 // Better a worker that has just failed than none.
-                let is_usable =
-                    |known: &&Known| known.is_reachable() && !known.has_hung_disk() && roster.is_dealt(known);
+                let is_usable = |known: &&Known| known.is_reachable() && !known.is_unfit() && roster.is_dealt(known);
                 let alive = roster.iter().filter(|known| roster.is_alive(now, known)).filter(is_usable);
                 workers.extend(alive.map(|known| known.identity.clone()));
             }
@@ -241,8 +225,8 @@ impl Doctor {
             if workers.is_empty() {
                 self.case.ailing_since = None;
             }
-            // A worker whose disk has hung is not about to come back, as one that has crashed may be.
-            let is_overdue = !hung.is_empty() || now - since > SHORTAGE_PATIENCE;
+            // A worker that is unfit is not about to come back, as one that has crashed may be.
+            let is_overdue = !unfit.is_empty() || now - since > SHORTAGE_PATIENCE;
             let suffices = self.fits(&workers, members) || is_overdue && self.has_half(&workers, members);
             self.shortage = (!workers.is_empty() && !suffices).then(|| {
                 let (needed, left) = (self.needed_bytes() >> 20, budget(&workers) >> 20);
@@ -341,16 +325,16 @@ impl Doctor {
         }
     }
 
-    /// The members whose disks have hung, if other workers can do without them. They can't take part in a planned move.
-    fn hung_members(&self, now: Instant, roster: &Roster, members: &Members) -> Vec<Rank> {
-        let is_hung = |worker: &Identity| roster.process(worker).is_some_and(Known::has_hung_disk);
-        let hung: Vec<Rank> = ranks(members).filter(|(_, worker)| is_hung(worker)).map(|(rank, _)| rank).collect();
-        if hung.is_empty() {
-            return hung;
+    /// The members that are [unfit](Known::is_unfit), if other workers can do without them.
+    fn unfit_members(&self, now: Instant, roster: &Roster, members: &Members) -> Vec<Rank> {
+        let is_unfit = |worker: &Identity| roster.process(worker).is_some_and(Known::is_unfit);
+        let unfit: Vec<Rank> = ranks(members).filter(|(_, worker)| is_unfit(worker)).map(|(rank, _)| rank).collect();
+        if unfit.is_empty() {
+            return unfit;
         }
         let others: Vec<Identity> = takers(now, roster, members).collect();
         let can_take_over = !others.is_empty() && (self.fits(&others, members) || self.has_half(&others, members));
-        if can_take_over { hung } else { Vec::new() }
+        if can_take_over { unfit } else { Vec::new() }
     }
 
     /// Whether these workers can take the state over from the members.
@@ -420,25 +404,6 @@ impl Doctor {
         });
         Some(suspect.into_iter().collect())
     }
-
-    /// A lone member that keeps finding damage. That may be its own fault, so another gets to read the same objects.
-    /// If that one finds it too, the store is at fault, and nobody else is put out for as long as the damage is seen.
-    fn misreader(&mut self, now: Instant, roster: &Roster, members: &Members) -> Option<Rank> {
-        let complains = |worker| roster.process(worker).is_some_and(|known| known.vitals.problem.is_some());
-        let complainers: Vec<Rank> = ranks(members).filter(|(_, it)| complains(it)).map(|(rank, _)| rank).collect();
-        self.second_opinion.take_if(|seen| now - *seen > REPEAT_OFFENCE);
-        if complainers.len() != 1 || members.workers.len() == 1 || self.second_opinion.is_some() {
-            self.second_opinion = self.second_opinion.map(|seen| if complainers.is_empty() { seen } else { now });
-            self.case.misreading.take_if(|run| !complainers.is_empty() || now - run.last > MISREADING_LULL);
-            return None;
-        }
-        let rank = complainers[0];
-        let first = self.case.misreading.filter(|run| run.rank == rank).map_or(now, |run| run.first);
-        self.case.misreading = Some(Misreading { rank, first, last: now });
-        let is_lasting = now - first > STORE_WAIT_MAX;
-        self.second_opinion = is_lasting.then_some(now);
-        is_lasting.then_some(rank)
-    }
 }
 
 /// The order for members with so much memory, whose state is to go to workers with that much.
@@ -452,7 +417,7 @@ fn takers<'a>(now: Instant, roster: &'a Roster, members: &'a Members) -> impl It
         known.is_reachable() && !known.progress.draining && roster.is_dealt(known)
             || members.workers.contains(&known.identity)
     };
-    let working = roster.iter().filter(move |known| roster.is_alive(now, known) && !known.has_hung_disk());
+    let working = roster.iter().filter(move |known| roster.is_alive(now, known) && !known.is_unfit());
     working.filter(is_staying).map(|known| known.identity.clone())
 }
 

@@ -8,6 +8,7 @@ mod assign;
 mod dealer;
 mod elsewhere;
 mod failure;
+mod fitness;
 mod forking;
 mod mirrors;
 mod moving;
@@ -41,11 +42,12 @@ use tokio::time::Instant;
 pub use assign::assignment;
 pub use dealer::{Dealer, Demand, Hand};
 pub use failure::RECONNECT_GRACE;
+pub use fitness::Fitness;
 pub use moving::{MoveCost, Turn};
 pub use parts::RunOrders;
-pub use roster::{Deal, Known, Roster, Sharers};
+pub use roster::{Deal, Known, Roster, Sharers, names};
 pub use sides::Sides;
-pub use storeless::{Congestion, Wait};
+pub use slow::PoolNorm;
 pub use target::{Target, machines};
 pub use twinning::{BUSY_MAX, Change, Outlook, Twinning, busy_on_fewer};
 
@@ -242,14 +244,25 @@ impl Steering {
         })
     }
 
-    /// Takes what [`Congestion::review`] has found.
-    pub fn note_congestion(&mut self, is_congested: bool) {
-        self.doctor.store_waits.is_congested = is_congested;
+    /// Takes what a review of the whole cluster has found.
+    pub fn note_fitness(&mut self, fitness: &Fitness) {
+        self.doctor.store_waits.is_congested = fitness.is_congested;
+        self.roster.iter_mut().for_each(|known| known.defect = fitness.defect_of(&known.identity.name));
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
     pub fn is_cut_off(&self, now: Instant, ledger: &ReplicaLedger) -> bool {
-        self.doctor.is_cut_off(now, &self.roster, ledger.members)
+        2 * self.silent_members(now, ledger).len() > ledger.members.workers.len()
+    }
+
+    pub fn silent_members(&self, now: Instant, ledger: &ReplicaLedger) -> Vec<Identity> {
+        ledger
+            .members
+            .workers
+            .iter()
+            .filter(|worker| self.doctor.is_silent(now, &self.roster, worker))
+            .cloned()
+            .collect()
     }
 
     /// What a worker that has just connected must be told about checkpoints and preloaded vnodes.

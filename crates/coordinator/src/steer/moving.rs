@@ -101,10 +101,12 @@ impl Move {
             && wanted().len() > workers.len()
     }
 
-    /// Whether a joiner has asked to leave, or has turned out to be slow, while it loaded. A second move would undo this one.
+    /// Whether a joiner has asked to leave, or has turned out to be slow or unfit, while it loaded. A second move would undo this one.
     pub fn has_unwanted_joiner(&self, roster: &Roster, members: &Members, wanted: impl Fn() -> Vec<Identity>) -> bool {
         let is_doubtful = |worker: &&Identity| {
-            roster.process(worker).is_some_and(|known| known.progress.draining || known.speed.is_slow())
+            roster
+                .process(worker)
+                .is_some_and(|known| known.progress.draining || known.speed.is_slow() || known.is_unfit())
         };
         let mut doubtful = self.target.workers().iter().filter(is_doubtful);
         self.last_epoch.is_none()

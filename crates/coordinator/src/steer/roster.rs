@@ -8,7 +8,8 @@ use freshet_protocol::step::Step;
 use freshet_protocol::{Name, Peer};
 use tokio::time::Instant;
 
-use super::slow::Speed;
+use super::fitness::Defect;
+use super::slow::{PoolNorm, Speed};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
 
 /// A worker that failed again is kept out for this long, doubled each further time, so that flapping costs little.
@@ -26,6 +27,8 @@ const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
 const HEARTBEAT_GAP_MAX: Duration = Duration::from_millis(300);
 /// A tick's echo waits for the worker's next heartbeat.
 const ECHO_DELAY: Duration = Duration::from_millis(250);
+/// A sentence names no more workers than this.
+const NAMES_MAX: usize = 4;
 
 /// Whether a worker answers at the address that it advertises. One that does not would fail every generation it is in.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +50,8 @@ pub struct Known {
     predecessor: Option<(u64, Progress)>,
     pub vitals: Vitals,
     pub speed: Speed,
+    /// As the last review of the whole cluster has found.
+    pub defect: Option<Defect>,
     /// The [place](freshet_placement::take_places) that the last move meant for it, and whose vnodes it may have loaded.
     pub place: Option<Name>,
     /// The share of the last second or two that it spent computing.
@@ -80,9 +85,18 @@ impl Known {
         is_due
     }
 
+    /// Whether it can't do its work, although it may be alive. It can't take part in a planned move either.
+    pub fn is_unfit(&self) -> bool {
+        self.defect.is_some() || self.has_hung_disk()
+    }
+
+    pub fn machine(&self) -> &str {
+        super::machines(std::slice::from_ref(&self.identity))[0]
+    }
+
     /// Whether it is running, and its team would rather do without it.
     pub fn is_kept_out(&self, now: Instant) -> bool {
-        self.peer.is_some() && (self.is_banned(now) || self.speed.is_slow() || self.has_hung_disk())
+        self.peer.is_some() && (self.is_banned(now) || self.speed.is_slow() || self.is_unfit())
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -143,6 +157,8 @@ pub struct Roster {
     pub deal: Deal,
     /// For a twin with one member, which has no peer of its own to be compared with.
     pub yardstick: Option<super::slow::Yardstick>,
+    /// What is usual in the whole pool, if that has other teams.
+    pub pool_norm: Option<PoolNorm>,
     pub failure_timeout: Duration,
     workers: BTreeMap<Name, Known>,
     names: BTreeMap<Peer, Name>,
@@ -157,6 +173,7 @@ impl Roster {
         Roster {
             deal: Deal::default(),
             yardstick: None,
+            pool_norm: None,
             failure_timeout,
             workers: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -245,6 +262,7 @@ impl Roster {
             peer: Some(peer.clone()),
             heard: now,
             unanswered: None,
+            defect: None,
             busy: 0.0,
             place: None,
             other_seats_bytes: 0,
@@ -385,7 +403,7 @@ impl Roster {
         self.is_alive(now, known)
             && known.is_reachable()
             && !known.is_banned(now)
-            && !known.has_hung_disk()
+            && !known.is_unfit()
             && self.is_dealt(known)
     }
 
@@ -443,6 +461,15 @@ impl Roster {
         let outside = self.iter().filter(|known| known.peer.is_some() && !inside.contains(&known.identity.incarnation));
         outside.map(|known| known.identity.name.clone()).collect()
     }
+}
+
+/// Lists workers for a sentence. `None` if there are none.
+pub fn names<'a>(mut workers: impl Iterator<Item = &'a Name>) -> Option<String> {
+    let named = workers.by_ref().take(NAMES_MAX).map(ToString::to_string).reduce(|all, next| all + ", " + &next)?;
+    Some(match workers.count() {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    })
 }
 
 #[cfg(test)]

@@ -149,6 +149,27 @@ pub struct Yardstick {
     stretch: f32,
 }
 
+/// The round trip and the disk's latency that are usual in a pool. A whole team may be on one machine that is far from those.
+#[derive(Clone, Copy)]
+pub struct PoolNorm {
+    distance: f32,
+    disk_latency: Option<f32>,
+}
+
+impl PoolNorm {
+    pub fn of(members: &[&Known]) -> Option<PoolNorm> {
+        Some(PoolNorm {
+            distance: median(members.iter().map(|known| distance(known)).collect())?,
+            disk_latency: median(members.iter().filter_map(|known| disk_latency(known)).collect()),
+        })
+    }
+}
+
+/// What counts as usual in a team. Teams do different work, so one may be [`SLOW`] times as bad as its pool and still be usual.
+fn usual_in_team(own: f32, of_pool: Option<f32>) -> f32 {
+    of_pool.map_or(own, |of_pool| own.min(SLOW * of_pool))
+}
+
 impl Known {
     pub fn yardstick(&self) -> Option<Yardstick> {
         Some(Yardstick { effort: self.vitals.pace.effort, stretch: stretch(self) }).filter(|it| it.effort > 0.0)
@@ -244,7 +265,9 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
     let usual_stretch =
         roster.yardstick.map(|it| it.stretch).or(median(reporting().map(stretch).collect())).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
-    let usual_latency = median(reporting().filter_map(disk_latency).collect());
+    let usual_distance = usual_in_team(usual_distance, roster.pool_norm.map(|norm| norm.distance));
+    let usual_latency = median(reporting().filter_map(disk_latency).collect())
+        .map(|own| usual_in_team(own, roster.pool_norm.and_then(|norm| norm.disk_latency)));
     let knocks = reporting().filter_map(|known| Some(known.speed.knock?.0.as_secs_f32()));
     let usual_knock = median(knocks.collect()).unwrap_or(0.0);
     // Most workers may be slow. If a quarter are punctual, those alone still do better than all together.
@@ -483,6 +506,17 @@ mod tests {
             review(now, &mut roster, Duration::ZERO, Duration::ZERO);
         }
         assert!(roster.iter().map(|known| known.speed.is_slow()).eq([true, false, false]));
+    }
+
+    #[test]
+    fn a_whole_team_whose_disks_are_far_slower_than_its_pools_is_relieved() {
+        let ever_slow = |micros| {
+            let mut bench = Bench::new();
+            bench.roster.pool_norm = Some(PoolNorm { distance: 0.04, disk_latency: Some(400.0) });
+            let usual = Vitals { pace: Pace { busy: 0.5, effort: 1.0 }, disk_wait_share: 0.9, ..Vitals::default() };
+            bench.ever_slow(|_, _| Vitals { disk_read_micros: Some(micros), ..usual.clone() })
+        };
+        assert_eq!([2000, 20_000].map(ever_slow), [[false; 3], [true; 3]]);
     }
 
     #[test]

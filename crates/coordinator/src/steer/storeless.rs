@@ -3,6 +3,8 @@
 //! A batch can be held up by several waits in a row, so waits that are each tolerable are added up. And putting a
 //! member out makes more reads, so when the store may merely be overloaded, the patience is far longer. All teams
 //! share the store, so one team's recovery or move can be why another's member waits: see [`Congestion`].
+//!
+//! This compares members that do the same work, and so is quick. Faults that last, and those of all members, are for `fitness`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +18,7 @@ pub const STORE_WAIT_MAX: Duration = Duration::from_secs(3);
 /// So is one that has had no answer at all for this long, while the store has served the leader and all others promptly.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// Members are reviewed only between the leader's writes. So a longer gap between two reviews is a slow write.
-const PROMPT_WRITE: Duration = Duration::from_millis(400);
+pub const PROMPT_WRITE: Duration = Duration::from_millis(400);
 /// A request is overdue after this long.
 const OVERDUE: Duration = Duration::from_secs(1);
 /// What one longest wait adds up to, so that a single wait is judged as it would be alone.
@@ -30,7 +32,7 @@ const DOUBT_FOR: Duration = Duration::from_secs(30);
 /// Meanwhile a member may wait this long, counted from when few others did.
 const DOUBTFUL_WAIT_MAX: Duration = Duration::from_secs(15);
 /// A bad path concerns one machine, or one in this many.
-const MACHINES_PER_BAD_PATH: usize = 16;
+pub const MACHINES_PER_BAD_PATH: usize = 16;
 /// When more machines than this have lately been served late, the store is slow, whoever is waiting for it now.
 const LATE_MACHINES_MAX: usize = 2;
 /// The machines that the store has kept waiting within this time are counted for [`Congestion`].

@@ -35,6 +35,9 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
         _ if status.is_behind_cluster && status.lag_ms > READY_LAG_MS_MAX => {
             Err(Error::unavailable("this gateway is behind the cluster"))
         }
+        _ if gateway.has_lost_team_that_others_serve() => {
+            Err(Error::unavailable("this gateway can't reach the workers of a team, and another can"))
+        }
         _ => Ok("ready\n"),
     }
 }

@@ -1,13 +1,10 @@
 //! Says in which state a replica is, and what it waits for to be healthy.
 
-use freshet_protocol::Name;
 use freshet_protocol::status::{ClusterState, WorkerState, WorkerStatus};
 use tokio::time::Instant;
 
 use super::{Crew, Leader, OVERLOADED_AFTER};
-
-/// A sentence names no more workers than this.
-const NAMES_MAX: usize = 4;
+use crate::steer::names;
 
 impl Leader {
     /// `None` if the replica is healthy. Otherwise its state, and what it waits for.
@@ -79,13 +76,4 @@ impl Leader {
             (ClusterState::Overloaded, format!("the fork {fork} to catch up"))
         })
     }
-}
-
-/// `None` if there are no workers.
-fn names<'a>(mut workers: impl Iterator<Item = &'a Name>) -> Option<String> {
-    let named = workers.by_ref().take(NAMES_MAX).map(ToString::to_string).reduce(|all, next| all + ", " + &next)?;
-    Some(match workers.count() {
-        0 => named,
-        more => format!("{named} and {more} more"),
-    })
 }
