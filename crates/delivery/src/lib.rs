@@ -59,7 +59,7 @@ pub use delta::{Delta, DeltaRows};
 pub use live::{Definition, LivePlan, PLAN_BYTES_FREE, Planner, SUBQUERY_PREFIX, UnfitQuery};
 pub use message::{Body, InError, Json, Message, Reason};
 pub use readable::Unreadable;
-pub use relay::CutShort;
+pub use relay::{Continuation, CutShort, Given};
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
 pub use subscription::Subscription;

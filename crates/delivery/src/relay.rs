@@ -3,6 +3,7 @@
 //! A message can't be taken back. So if the workers lose its epoch, as when one dies or the view's fork is merged back, the
 //! view is read again at a later epoch, for the rows that the message still lacks (`remainder`).
 
+mod continuation;
 mod remainder;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use freshet_rows::Changes;
 use freshet_uplink::{Contents, Unread, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::continuation::{Continuation, Given};
 use self::remainder::Remainder;
 use crate::channel::{Channel, State};
 use crate::delta::Filter;
@@ -94,6 +96,7 @@ pub(crate) fn prepare(shared: &Shared, state: &mut State, epoch: Epoch) -> Readi
 pub(crate) struct Relay {
     shared: Arc<Shared>,
     channel: Arc<Channel>,
+    source: Source,
     epoch: Epoch,
     filter: Filter,
     read: Read,
@@ -117,8 +120,8 @@ struct Read {
 }
 
 impl Read {
-    fn begin(shared: &Shared, channel: &Channel, route: Route, epoch: Epoch) -> Read {
-        let contents = shared.uplink.among(route.teams()).contents(Source::View(channel.id), epoch);
+    fn begin(shared: &Shared, source: Source, route: Route, epoch: Epoch) -> Read {
+        let contents = shared.uplink.among(route.teams()).contents(source, epoch);
         Read {
             contents: contents.up_to(shared.memory.page_bytes_max()),
             keeper: Keeper::start(&shared.uplink, route, epoch, STALL_MAX),
@@ -154,17 +157,20 @@ impl Read {
 
 impl Relay {
     pub fn open(shared: &Arc<Shared>, channel: &Arc<Channel>, epoch: Epoch, filter: &Filter) -> Relay {
+        let source = Source::View(channel.id);
+        let remainder = Remainder::of(&shared.catalogs.held().catalog, source);
+        Relay { filter: filter.clone(), ..Relay::of(shared, channel, source, epoch, remainder) }
+    }
+
+    fn of(shared: &Arc<Shared>, channel: &Arc<Channel>, source: Source, epoch: Epoch, remainder: Option<Remainder>) -> Relay {
         let route = channel.state().route.clone();
-        let remainder = shared.catalogs.held().catalog.views.get(&channel.id).and_then(|view| {
-            let (types, stored) = (Vec::from_iter(view.columns.iter().map(|it| it.ty)), view.materialized.as_ref()?);
-            Some(Remainder::new(&types, stored.key.clone(), stored.placement))
-        });
         Relay {
             shared: shared.clone(),
             channel: channel.clone(),
+            source,
             epoch,
-            filter: filter.clone(),
-            read: Read::begin(shared, channel, route, epoch),
+            filter: Filter::default(),
+            read: Read::begin(shared, source, route, epoch),
             remainder,
             interrupted: None,
             memory: shared.memory.main.claim(),
@@ -233,7 +239,7 @@ impl Relay {
         if self.undo_share.resize(bytes).is_ok() && shared.memory.can_overdraw_by(bytes) {
             self.undo_memory.force(bytes);
             remainder.begin_again(&since);
-            self.read = Read::begin(shared, channel, route, at.epoch);
+            self.read = Read::begin(shared, self.source, route, at.epoch);
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use freshet_protocol::gateway::{LateBatch, Problems, Sealed, Sequence};
 use freshet_protocol::row_filters::{FilterUse, FilterUses, RowFilterId};
 use freshet_protocol::status::{ClusterState, Status, WorkerState};
 use freshet_protocol::team::{Replica, Twin};
-use freshet_protocol::{Epoch, Name, Numbering, Owners, PublicEpoch, Rank, TableId, TeamId, Timestamp};
+use freshet_protocol::{Epoch, Generation, Name, Numbering, Owners, PublicEpoch, Rank, TableId, TeamId, Timestamp};
 use tokio::time::Instant;
 
 use crate::caught_up::History;
@@ -50,6 +50,7 @@ pub struct Cluster {
 
 #[derive(Debug)]
 pub struct Placement {
+    pub generation: Generation,
     /// Since when it holds.
     pub epoch: Epoch,
     /// By rank.
@@ -234,6 +235,11 @@ impl Cluster {
         }
     }
 
+    /// The owners of the vnodes, while that generation lasts. No two replicas have the same generation.
+    pub(crate) fn owners_in(&self, generation: Generation) -> Option<Owners> {
+        self.placements.values().find(|it| it.generation == generation).map(|it| it.owners.clone())
+    }
+
     /// How many workers a question to all of a team goes to.
     pub fn members_of(&self, team: &TeamId) -> usize {
         self.replicas_of(team).filter_map(|replica| Some(self.placements.get(&replica)?.names.len())).sum()
@@ -294,9 +300,9 @@ mod tests {
     #[test]
     fn a_closed_fork_is_forgotten() {
         let (mut cluster, first) = (Cluster::default(), TeamId::default());
-        let [closed, former] = [2, 3].map(|generation| first.fork(freshet_protocol::Generation(generation)));
+        let [closed, former] = [2, 3].map(|generation| first.fork(Generation(generation)));
         for team in [&first, &closed, &former] {
-            let placement = Placement { epoch: Epoch(1), names: Vec::new(), owners: Owners::default() };
+            let placement = Placement { generation: Generation(1), epoch: Epoch(1), names: Vec::new(), owners: Owners::default() };
             cluster.placements.insert(Replica::of(team), placement.into());
         }
         let teams = vec![TeamStatus { name: first.clone(), ..TeamStatus::default() }];

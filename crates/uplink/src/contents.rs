@@ -3,11 +3,13 @@
 //! A page has whole rows, so it may be of any size. The workers only announce a large one. It is then asked for alone, and
 //! no other reader on this gateway gets a large page until this one has claimed the memory, or has let the page go.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use freshet_protocol::results::{
     Answer, Failure, OnError, Question, Reply, Source, UNANNOUNCED_PAGE_BYTES_MAX, ViewError,
 };
-use freshet_protocol::{Epoch, Generation, Rank, ViewId, Vnode};
+use freshet_protocol::{Epoch, Generation, Owners, Rank, ViewId, Vnode};
 use futures::future::join_all;
 use tokio::sync::OwnedMutexGuard;
 
@@ -35,6 +37,10 @@ pub struct Contents {
     unfinished: Vec<(Rank, Vnode)>,
     /// The members whose next page is large.
     announced: Vec<(Rank, Vnode)>,
+    /// Those of that generation, if the coordinator had named them by its first pages.
+    owners: Option<Owners>,
+    /// Where the members that had more to give stood after the last pages that were given.
+    left_off: Vec<(Rank, Vnode)>,
     page_bytes_max: u64,
     /// It is held while the last page given is a large one that nobody has claimed.
     turn: Option<OwnedMutexGuard<()>>,
@@ -51,6 +57,8 @@ impl Contents {
             generation: None,
             unfinished: Vec::new(),
             announced: Vec::new(),
+            owners: None,
+            left_off: Vec::new(),
             page_bytes_max: u64::MAX,
             turn: None,
         }
@@ -89,6 +97,13 @@ impl Contents {
         self.generation.is_some() && self.unfinished.is_empty() && self.announced.is_empty()
     }
 
+    /// For each vnode, whether the pages so far had its rows. `None` if that is not known. Ask only after some pages have come.
+    pub fn given_vnodes(&self) -> Option<Vec<bool>> {
+        let left_off = BTreeMap::from_iter(self.left_off.iter().copied());
+        let is_given = |(vnode, owner): (Vnode, &Rank)| left_off.get(owner).is_none_or(|next| vnode < *next);
+        Some(Vnode::all().zip(self.owners.as_ref()?.iter()).map(is_given).collect())
+    }
+
     /// The next pages, of whole rows with counts, or `None` after the last. It is safe to cancel.
     pub async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Unread> {
         self.note_claimed();
@@ -100,6 +115,7 @@ impl Contents {
             (None, _) => {
                 let first = self.uplink.ask(question(Vnode(0), UNANNOUNCED_PAGE_BYTES_MAX)).await;
                 self.generation = Some(first.generation);
+                self.owners = self.uplink.cluster().owners_in(first.generation);
                 (0..).zip(first.answers).map(|(rank, answer)| (Rank(rank), Vnode(0), answer)).collect()
             }
             _ if self.is_finished() => return Ok(None),
@@ -139,6 +155,10 @@ impl Contents {
                 _ => too_old = true,
             }
         }
-        if too_old { Err(Unread::TooOld) } else { Ok(Some(pages)) }
+        if too_old {
+            return Err(Unread::TooOld);
+        }
+        self.left_off = [&self.unfinished[..], &self.announced].concat();
+        Ok(Some(pages))
     }
 }

@@ -224,7 +224,7 @@ impl Node {
             Notice::Disowned(more) => self.cluster.send_modify(|cluster| cluster.disowned.add(&more)),
             Notice::Placement { replica, generation, epoch, names, owners } => {
                 self.questions_of(replica.clone()).set_owners(generation, owners.clone());
-                let placement = Placement { epoch, names, owners }.into();
+                let placement = Placement { generation, epoch, names, owners }.into();
                 self.cluster.send_modify(|cluster| drop(cluster.placements.insert(replica, placement)));
             }
         }

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use freshet_plan::{Placement, Type};
+use freshet_plan::{Catalog, Placement, Type};
+use freshet_protocol::results::Source;
 use freshet_protocol::{VNODES, Vnode};
-use freshet_rows::lookup::RowLayout;
+use freshet_rows::lookup::{RowLayout, Sieve};
 use freshet_rows::{Changes, Field, Partitioner, key_hash};
 
 use super::CutShort;
@@ -20,6 +21,8 @@ pub(super) struct Remainder {
     /// For each vnode, whether its rows have been given.
     given: Vec<bool>,
     given_digest: u64,
+    /// What is given, and each digest, is only what passes this.
+    sieve: Option<Sieve>,
     /// `None` during the first read.
     reread: Option<Reread>,
 }
@@ -32,19 +35,42 @@ struct Reread {
 }
 
 impl Remainder {
+    /// `None` unless the catalog has such a view or keyed table.
+    pub fn of(catalog: &Catalog, source: Source) -> Option<Remainder> {
+        let (columns, key) = match source {
+            Source::View(id) => {
+                let view = catalog.views.get(&id)?;
+                (&view.columns, view.materialized.as_ref()?.key.clone())
+            }
+            Source::Table(id) => {
+                let table = catalog.tables.get(&id)?;
+                (&table.columns, Some(table.key.clone()?))
+            }
+            Source::Late(_) => return None,
+        };
+        let types = Vec::from_iter(columns.iter().map(|column| column.ty));
+        Some(Remainder::new(&types, key, catalog.placement(source)))
+    }
+
     /// For a view with these columns, and this [`freshet_plan::Materialized::key`] and placement.
-    pub fn new(types: &[Type], key: Option<Vec<usize>>, placement: Placement) -> Remainder {
+    fn new(types: &[Type], key: Option<Vec<usize>>, placement: Placement) -> Remainder {
         let key = key.unwrap_or_else(|| (0..types.len()).collect());
         let fields = Vec::from_iter(key.iter().map(|column| Field::key(types[*column])));
         let (layout, partitioner) = (RowLayout::new(types), Partitioner::new(placement, &fields));
-        Remainder { layout, key, partitioner, given: vec![false; VNODES], given_digest: 0, reread: None }
+        Remainder { layout, key, partitioner, given: vec![false; VNODES], given_digest: 0, sieve: None, reread: None }
+    }
+
+    /// Takes over from a first read that went through this sieve, and gave these vnodes, whose rows had this [`digest`].
+    pub fn after(self, sieve: Option<Sieve>, given: Vec<bool>, given_digest: u64) -> Remainder {
+        assert!(sieve.as_ref().is_none_or(|sieve| sieve.lookup.limit.is_none()), "a page's limit does not add up");
+        Remainder { sieve, given, given_digest, ..self }
     }
 
     /// The next pages are of a new read, at an epoch that these changes lead to from the snapshot's.
     pub fn begin_again(&mut self, since: &[Bytes]) {
         let (mut reread, mut key) = (Reread { undo: BTreeMap::new(), digest: 0 }, Vec::new());
         for changes in since {
-            reread.digest = reread.digest.wrapping_sub(digest(changes));
+            reread.digest = reread.digest.wrapping_sub(digest(&sift(&self.sieve, changes.clone())));
             for (row, count) in Changes::read(changes) {
                 let vnode = self.vnode(row, &mut key);
                 if !self.given[vnode.index()] {
@@ -68,8 +94,7 @@ impl Remainder {
         drop(key);
         vnodes.iter().for_each(|vnode| self.given[vnode.index()] = true);
         let Some(reread) = &mut self.reread else { return self.give(page) };
-        reread.digest = reread.digest.wrapping_add(digest(&page));
-        drop(page);
+        reread.digest = reread.digest.wrapping_add(digest(&sift(&self.sieve, page)));
         vnodes.iter().filter_map(|vnode| reread.undo.remove(vnode)).for_each(|undo| rows.append(&undo));
         self.give(rows.consolidate().into_bytes())
     }
@@ -83,8 +108,12 @@ impl Remainder {
     }
 
     fn give(&mut self, rows: Bytes) -> Result<Bytes, CutShort> {
+        if Changes::read(&rows).any(|(_, count)| count <= 0) {
+            return Err(mismatch());
+        }
+        let rows = sift(&self.sieve, rows);
         self.given_digest = self.given_digest.wrapping_add(digest(&rows));
-        if Changes::read(&rows).all(|(_, count)| count > 0) { Ok(rows) } else { Err(mismatch()) }
+        Ok(rows)
     }
 
     fn vnode(&self, row: &[u8], key: &mut Vec<u8>) -> Vnode {
@@ -94,6 +123,13 @@ impl Remainder {
     }
 }
 
+/// What a worker would send of these rows.
+fn sift(sieve: &Option<Sieve>, rows: Bytes) -> Bytes {
+    let Some(mut page) = sieve.as_ref().map(Sieve::page) else { return rows };
+    Changes::read(&rows).for_each(|(row, count)| page.offer(row, count));
+    page.finish().into_bytes()
+}
+
 /// Such a message is never closed, so no client applies it.
 fn mismatch() -> CutShort {
     tracing::error!("the parts of a relayed snapshot do not add up to the view's rows");
@@ -101,7 +137,7 @@ fn mismatch() -> CutShort {
 }
 
 /// The digests of several lists of changes add up to that of their sum.
-fn digest(rows: &[u8]) -> u64 {
+pub(super) fn digest(rows: &[u8]) -> u64 {
     Changes::read(rows).fold(0, |sum, (row, count)| sum.wrapping_add(key_hash(row).wrapping_mul(count as u64)))
 }
 

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use arrow::array::new_null_array;
 use bytes::Bytes;
 use freshet_dataflow::without_late_rows;
-use freshet_delivery::Route;
+use freshet_delivery::{Continuation, CutShort, Route};
 use freshet_plan::Type;
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, Timestamp};
@@ -34,6 +34,8 @@ pub(super) enum Reader {
         contents: Contents,
         hides_error_values: bool,
     },
+    /// What is left of a read from the workers, after they have lost its epoch.
+    Continued(Continuation),
     /// The cursors are read from last to first. `is_snapshot` says that one is from a transaction's [`Moment`].
     Store {
         cursors: Vec<RetainedSlices>,
@@ -81,8 +83,10 @@ impl Reader {
 
     /// See [`Contents::note_claimed`].
     pub fn note_claimed(&mut self) {
-        if let Reader::Workers { contents, .. } = self {
-            contents.note_claimed();
+        match self {
+            Reader::Workers { contents, .. } => contents.note_claimed(),
+            Reader::Continued(rest) => rest.note_claimed(),
+            Reader::Store { .. } => {}
         }
     }
 
@@ -92,6 +96,10 @@ impl Reader {
                 let pages = patiently("the workers", contents.next())
                     .await?
                     .map_err(|unread| Stop::of(unread, *hides_error_values))?;
+                pages.map(|pages| pages.into_iter().map(Page::from).collect())
+            }
+            Reader::Continued(rest) => {
+                let pages = patiently("the workers", rest.next()).await?.map_err(|CutShort| Stop::TooOld)?;
                 pages.map(|pages| pages.into_iter().map(Page::from).collect())
             }
             Reader::Store { cursors, is_snapshot } => loop {

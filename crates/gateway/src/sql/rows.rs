@@ -115,6 +115,7 @@ impl Rows {
             Ok(Some(batches)) => self.ready.extend(batches),
             Ok(None) => self.rest = None,
             Err(Stop::Error(error)) => return Err(error),
+            Err(Stop::TooOld) if scan.go_on() => {}
             Err(Stop::TooOld) => return Err(Error::unavailable("the rows moved, or were read too slowly")),
         }
         Ok(true)

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray};
-use freshet_delivery::Route;
+use freshet_delivery::{Given, Route};
 use freshet_limits::Claim;
 use freshet_live::{EncodedRowFilter, RowFilter};
 use freshet_plan::{Counting, Expr, Op, TopN};
@@ -33,6 +33,8 @@ const RUN_BYTES: usize = 128 * 1024;
 pub(super) struct Scan {
     running: Running,
     reader: Reader,
+    /// What the first read from the workers has given, until that is interrupted.
+    given: Option<Given>,
     pages: Vec<Page>,
     pages_memory: Claim,
     /// For the workers' pages, before they count towards any limit. The size of the hidden rows would show otherwise.
@@ -96,6 +98,7 @@ impl Scan {
             running: running.clone(),
             pages_memory: running.claim(),
             reader: Reader::open(running.gateway(), input, route, epoch).await?,
+            given: is_paged.then(|| Given::nothing(input.source, epoch, input.sieve.clone())),
             pages: Vec::new(),
             has_own_rows: overlay.is_some(),
             pipeline: Pipeline { select, row_filter, overlay, decoder: Decoder::new(input), steps: OnceLock::new() }
@@ -118,6 +121,9 @@ impl Scan {
         }
         while self.pages.is_empty() {
             let Some(pages) = self.reader.next().await? else { return self.own_rows().await };
+            if let Some(given) = &mut self.given {
+                pages.iter().for_each(|page| given.add(&page.bytes));
+            }
             self.pages = match self.page_filter.clone() {
                 Some(filter) => spawn_blocking(move || visible(&filter, &pages)).await.map_err(Error::internal)?,
                 None => pages,
@@ -132,6 +138,13 @@ impl Scan {
             pages.push(page);
         }
         Ok(Some(self.running.compute(move || pipeline.run(&pages)).await?))
+    }
+
+    /// After [`Stop::TooOld`], has the rest of the rows found from a later epoch. Returns whether that can be tried.
+    pub fn go_on(&mut self) -> bool {
+        let (Reader::Workers { contents, .. }, Some(given)) = (&self.reader, self.given.take()) else { return false };
+        let rest = self.running.gateway().delivery.continue_read(contents, given);
+        rest.map(|rest| self.reader = Reader::Continued(rest)).is_some()
     }
 
     async fn own_rows(&mut self) -> Result<Option<Vec<Batch>>, Stop> {

@@ -17,6 +17,7 @@ mod live;
 mod lost_rights;
 mod members;
 mod migrations;
+mod moved_reads;
 mod now;
 mod old_batches;
 mod one_off;
