@@ -162,7 +162,13 @@ impl Relay {
         Relay { filter: filter.clone(), ..Relay::of(shared, channel, source, epoch, remainder) }
     }
 
-    fn of(shared: &Arc<Shared>, channel: &Arc<Channel>, source: Source, epoch: Epoch, remainder: Option<Remainder>) -> Relay {
+    fn of(
+        shared: &Arc<Shared>,
+        channel: &Arc<Channel>,
+        source: Source,
+        epoch: Epoch,
+        remainder: Option<Remainder>,
+    ) -> Relay {
         let route = channel.state().route.clone();
         Relay {
             shared: shared.clone(),

@@ -82,7 +82,8 @@ async fn visit(world: &World, mut dice: Dice, has_coordinator: bool) {
         freshet_coordinator::run(world.scenario.coordinator(name), store, network, clock(), Store::usage, pending())
             .boxed()
     } else {
-        let config = freshet_worker::Config { clock: clock(), ..world.scenario.worker(name, 0, 1, 1 << 30) };
+        let usual = freshet_worker::Config::new(name.clone(), name, 1, 1 << 30);
+        let config = freshet_worker::Config { clock: clock(), ..world.scenario.worker(usual, 0) };
         let model = Model::new(0, false, Memory::new(config.memory_budget, 0), Recorder::default());
         let slowdown = Slowdown::new(1.into());
         let (core, jobs) =

@@ -146,9 +146,6 @@ impl Strike {
         let names: Vec<_> = hosts.iter().map(|&host| world.name(host)).collect();
         tracing::info!(?fault, ?names, ?lasts, "FAULT");
         let (others, until) = (&everyone - &hosts, Instant::now() + lasts);
-        let both_ways = |a: &BTreeSet<Host>, b: &BTreeSet<Host>| {
-            vec![Cut { from: a.clone(), to: b.clone() }, Cut { from: b.clone(), to: a.clone() }]
-        };
         match fault {
             Fault::Kill | Fault::PowerLoss => {
                 if fault == Fault::PowerLoss {
@@ -192,19 +189,19 @@ impl Strike {
                 sleep(lasts).await;
                 workers().for_each(|host| world.start(host));
             }
-            Fault::Partition => cut(world, both_ways(&hosts, &others), lasts).await,
+            Fault::Partition => cut(world, Cut::both_ways(&hosts, &others), lasts).await,
             Fault::OneWayPartition => {
-                cut(world, vec![both_ways(&hosts, &others).remove(dice.within(0..2))], lasts).await
+                cut(world, vec![Cut::both_ways(&hosts, &others).remove(dice.within(0..2))], lasts).await
             }
             Fault::CutLink => {
-                let mut cuts = both_ways(&hosts, &[across].into());
+                let mut cuts = Cut::both_ways(&hosts, &[across].into());
                 cuts.rotate_left(dice.within(0..2));
                 cuts.truncate(dice.within(1..=2));
                 cut(world, cuts, lasts).await;
             }
             Fault::Isolate => {
                 let ailment = Ailment { symptom: Symptom::Hanging, hosts: hosts.clone(), share: 1.0 };
-                futures::join!(cut(world, both_ways(&hosts, &others), lasts), ail(world, ailment, lasts));
+                futures::join!(cut(world, Cut::both_ways(&hosts, &others), lasts), ail(world, ailment, lasts));
             }
             Fault::BreakConnections => {
                 let share = dice.pick(&[0.2, 1.0]);
@@ -256,7 +253,7 @@ async fn pause(world: &World, hosts: &BTreeSet<Host>, lasts: Duration) {
     sleep(lasts).await;
 }
 
-async fn cut(world: &World, cuts: Vec<Cut>, lasts: Duration) {
+pub async fn cut(world: &World, cuts: Vec<Cut>, lasts: Duration) {
     let numbers: Vec<u64> = cuts.into_iter().map(|cut| world.wires.fabric().cut(cut)).collect();
     sleep(lasts).await;
     numbers.into_iter().for_each(|number| world.wires.fabric().heal(number));

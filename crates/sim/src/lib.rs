@@ -7,7 +7,8 @@
 //!    If garbage was collected, everything then loses power, and must start again from what is left.
 //! 3. The verdict: `judge` holds the `history` to the promises.
 //!
-//! A `drill` is a run with one long fault, which also times how soon the cluster works around it.
+//! A `drill` is a run with one long fault, which also times how soon the cluster works around it. In a run with `costs`
+//! work takes time, so that the placing of it can be judged.
 //!
 //! The same seed gives the same run, down to the last message, on any machine and at any load. That holds with the real
 //! engine (`sql`) too. [`traced`] gives the digests that show it.
@@ -15,6 +16,7 @@
 mod calm;
 mod clients;
 mod copy;
+mod costs;
 mod drill;
 mod faults;
 mod garbage;
@@ -37,6 +39,7 @@ use futures::future::{join, join_all};
 use tokio::sync::mpsc;
 
 pub use crate::copy::{join_while_the_store_takes_no_writes, run_beside_a_copy};
+pub use crate::costs::{Figures, LastingDrill, MachineFault, Report, Setup, run_with_costs};
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 pub use crate::garbage::{run_beside_a_dead_pool, run_beside_a_stuck_replica, run_in_a_full_store};
 use crate::scenario::Scenario;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use clap::Parser;
-use freshet_sim::{Changed, Drill, Stall, for_each_seed, traced};
+use freshet_sim::{Changed, Drill, Figures, Setup, Stall, for_each_seed, traced};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -54,6 +54,11 @@ struct Flags {
     /// With --changes, they have sinks and are also replaced, stopped and resumed
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "skew", "mixed", "stops", "teams"])]
     forks: bool,
+    /// Put a load on an engine that carries only costs, and print what the cluster achieves
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams", "sinks", "forks", "workers"])]
+    costs: bool,
+    #[command(flatten)]
+    load: Load,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -66,6 +71,33 @@ struct Flags {
     /// Print the log of a single seed, through a filter such as `info` or `freshet_coordinator=debug`
     #[arg(long, conflicts_with = "count")]
     log: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "With --costs")]
+struct Load {
+    /// Of all workers together
+    #[arg(long, default_value_t = Setup::FITTED.cores)]
+    cores: usize,
+    #[arg(long, default_value_t = Setup::FITTED.cores_per_machine)]
+    cores_per_machine: usize,
+    #[arg(long, default_value_t = Setup::FITTED.threads)]
+    cores_per_worker: u16,
+    /// The events that are offered in a second
+    #[arg(long, default_value_t = Setup::FITTED.events_per_second)]
+    rate: f64,
+    /// For how long the load lasts
+    #[arg(long, default_value_t = Setup::FITTED.lasts.as_secs())]
+    seconds: u64,
+    /// Let the pool have twins while there is room, as it does by default
+    #[arg(long)]
+    twins: bool,
+    /// Run all machines at full speed, and do not shift the load
+    #[arg(long)]
+    steady: bool,
+    /// Give one machine a lasting fault in each minute
+    #[arg(long)]
+    faults: bool,
 }
 
 fn simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -82,6 +114,7 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let failed = match &flags {
+        Flags { costs: true, .. } => loads(&flags),
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),
         Flags { changes: true, forks: true, .. } => {
@@ -100,7 +133,7 @@ fn main() -> ExitCode {
 
 impl Flags {
     /// Gives what the seeds that passed gave, and prints why the others failed.
-    fn run<T: Send>(&self, run: fn(u64, Option<usize>) -> Result<T, String>) -> Vec<(u64, T)> {
+    fn run<T: Send>(&self, run: impl Fn(u64, Option<usize>) -> Result<T, String> + Sync) -> Vec<(u64, T)> {
         let mut passed = Vec::new();
         let report = |seed, outcome: Result<T, String>| match outcome {
             Ok(outcome) => passed.push((seed, outcome)),
@@ -206,4 +239,37 @@ fn drills(flags: &Flags) -> usize {
         println!("{drill:26} {median:10.1} s {worst:11.1} s ({seed:6}) {stale:11.1} s ({stalest:6})");
     }
     flags.count as usize - timely
+}
+
+/// Returns how many failed. A single seed's figures are given for each minute too.
+fn loads(flags: &Flags) -> usize {
+    let setup = Setup {
+        cores: flags.load.cores,
+        cores_per_machine: flags.load.cores_per_machine,
+        threads: flags.load.cores_per_worker,
+        events_per_second: flags.load.rate,
+        lasts: std::time::Duration::from_secs(flags.load.seconds),
+        may_have_twins: flags.load.twins,
+        is_steady: flags.load.steady,
+        has_faults: flags.load.faults,
+        has_side_pool: false,
+    };
+    let mut passed = flags.run(|seed, _| freshet_sim::run_with_costs(seed, setup));
+    passed.sort_by_key(|(seed, _)| *seed);
+    println!("{:12}{}  workers by team", "", Figures::HEADING);
+    for (seed, report) in &passed {
+        for (minute, figures) in (1..).zip(&report.minutes).filter(|_| flags.count == 1) {
+            println!("{:12}{figures}", format!("minute {minute}"));
+        }
+        println!("{:12}{}  {:?}", format!("seed {seed}"), report.whole, report.teams);
+    }
+    let mut shares = Vec::from_iter(passed.iter().map(|(_, report)| 100.0 * report.whole.useful_share));
+    let mut lags = Vec::from_iter(passed.iter().map(|(_, report)| report.whole.lag_p99.as_secs_f64()));
+    [&mut shares, &mut lags].into_iter().for_each(|values| values.sort_by(f64::total_cmp));
+    if let [least, .., _] = shares[..] {
+        let (middle, worst) = (passed.len() / 2, lags[lags.len() - 1]);
+        println!("useful work: {:.0}% at the median, and {least:.0}% at the least", shares[middle]);
+        println!("the p99 of the lag: {:.1} s at the median, and {worst:.1} s at the worst", lags[middle]);
+    }
+    flags.count as usize - passed.len()
 }

@@ -8,6 +8,7 @@ use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Name, TeamId};
 
+use crate::costs::Costs;
 use crate::faults::Fault;
 use crate::model::{Key, MEMORY_BUDGET};
 use crate::world::Dice;
@@ -17,7 +18,11 @@ pub struct Scenario {
     pub coordinators: usize,
     pub workers: usize,
     pub gateways: usize,
-    /// Each pool's first team. The default pool comes first. Workers join them in turn.
+    /// So many workers that were started one after another are on one machine.
+    pub workers_per_machine: usize,
+    /// If there are any, the engines carry only these, and the nodes have their usual configuration.
+    pub costs: Option<Costs>,
+    /// Each pool's first team. The default pool comes first. Machines join them in turn.
     pub pools: Vec<(TeamId, PoolSettings)>,
     /// Whether a pool has twins from two workers on, and not only from twenty. With several gateways, it then has them
     /// from the start and whatever its load.
@@ -88,6 +93,8 @@ impl Scenario {
             coordinators: dice.within(1..=3),
             workers,
             gateways: dice.within(1..=3),
+            workers_per_machine: 1,
+            costs: None,
             pools: vec![(TeamId::default(), PoolSettings::default())],
             early_twins: dice.seed >= crate::TWIN_SEEDS,
             threads_max: dice.pick(&[1, 1, 4]),
@@ -191,9 +198,29 @@ impl Scenario {
         }
     }
 
-    pub fn worker(&self, name: Name, pool: usize, threads: u16, memory_budget: u64) -> freshet_worker::Config {
-        let usual = freshet_worker::Config::new(name.clone(), name, threads, memory_budget);
+    /// Two coordinators, two gateways and a bucket in one zone, with no faults of their own.
+    pub fn with_costs(dice: &mut Dice, costs: Costs) -> Scenario {
+        let setup = costs.setup;
+        Scenario {
+            workers_per_machine: setup.workers_per_machine(),
+            costs: Some(costs),
+            pools: setup.pools().iter().map(|pool| (TeamId::first(pool), PoolSettings::default())).collect(),
+            threads_max: setup.threads,
+            memory_budgets: vec![u64::from(setup.threads) * (4 << 30)],
+            network_latency: Duration::from_millis(1),
+            store_latency: Duration::from_millis(20),
+            clock_skew: Duration::from_millis(1),
+            real_engine: true,
+            ..Scenario::drill(dice, Some(setup.workers()), Duration::MAX)
+        }
+    }
+
+    pub fn worker(&self, usual: freshet_worker::Config, pool: usize) -> freshet_worker::Config {
         let replica = Replica::of(&self.pools[pool].0);
+        if self.costs.is_some() {
+            // A vnode's few bytes stand for megabytes.
+            return freshet_worker::Config { replica, load_bytes_per_thread: 1, ..usual };
+        }
         freshet_worker::Config {
             replica,
             exchange: self.exchange,
@@ -205,6 +232,10 @@ impl Scenario {
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {
         let usual = freshet_coordinator::Config::new(name.clone(), name);
+        if let Some(costs) = &self.costs {
+            let twins_from_workers = usual.twins_from_workers.filter(|_| costs.setup.may_have_twins);
+            return freshet_coordinator::Config { twins_from_workers, ..usual };
+        }
         let Scenario { routing, hub_bytes_per_second_max, checkpoint_interval, .. } = *self;
         let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {

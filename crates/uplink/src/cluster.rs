@@ -302,7 +302,8 @@ mod tests {
         let (mut cluster, first) = (Cluster::default(), TeamId::default());
         let [closed, former] = [2, 3].map(|generation| first.fork(Generation(generation)));
         for team in [&first, &closed, &former] {
-            let placement = Placement { generation: Generation(1), epoch: Epoch(1), names: Vec::new(), owners: Owners::default() };
+            let placement =
+                Placement { generation: Generation(1), epoch: Epoch(1), names: Vec::new(), owners: Owners::default() };
             cluster.placements.insert(Replica::of(team), placement.into());
         }
         let teams = vec![TeamStatus { name: first.clone(), ..TeamStatus::default() }];

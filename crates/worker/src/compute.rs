@@ -1,3 +1,5 @@
+use std::task::{Context, Poll};
+
 use freshet_protocol::control::{CpuQuota, Pace};
 use freshet_protocol::engine::{Engine, Inspection};
 use freshet_protocol::results::{Question, Reply};
@@ -11,6 +13,12 @@ pub type Job = Box<dyn FnOnce(&mut dyn Engine) + Send>;
 pub trait Compute: Send {
     /// Runs the job, now or later. The next is submitted only when this one has run.
     fn submit(&mut self, job: Job);
+
+    /// Ready once the last job's outcome may be used. A simulator learns what a job costs by running it, and lets that time
+    /// pass afterwards.
+    fn poll_paid(&mut self, _cx: &mut Context<'_>) -> Poll<()> {
+        Poll::Ready(())
+    }
 
     /// Has a question answered beside the jobs, by a [`freshet_protocol::engine::ConcurrentReader`]. If no reply comes
     /// of it, the question needs a job.

@@ -28,8 +28,6 @@ use crate::node::Worker;
 use crate::pipeline::Runnable;
 use crate::spilling::Merging;
 
-/// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
-const LOAD_BYTES_PER_THREAD: usize = 1024 * 1024;
 /// A worker that is short of memory keeps the epochs before its last checkpoint readable only for this long.
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
 /// Memory counts as full from this share of the budget on, which is a little before producers are held back.
@@ -344,7 +342,7 @@ impl Worker {
         if !self.member.as_ref().is_none_or(Member::engine_has_catalog) {
             return None;
         }
-        let bytes_max = LOAD_BYTES_PER_THREAD * usize::from(self.config.threads);
+        let bytes_max = self.config.load_bytes_per_thread * usize::from(self.config.threads);
         let parcel = self.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
         self.progress.loaded_bytes += parcel.bytes as u64;
         task(|engine| Outcome::Done(parcel.deliver(engine)))

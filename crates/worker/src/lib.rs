@@ -62,6 +62,8 @@ pub struct Config {
     /// A vnode is saved whole once its chain has about this many links. Longer chains write less, and take more
     /// requests to load.
     pub chain_links_max: usize,
+    /// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
+    pub load_bytes_per_thread: usize,
     /// Unless memory is short, the least time from a checkpoint to one within an epoch. A crash or a move repeats about this
     /// much of a large epoch. But a view that is stopped after such a checkpoint makes all workers load their state again.
     pub step_checkpoint_interval: std::time::Duration,
@@ -84,6 +86,7 @@ impl Config {
             memory_budget,
             exchange: Default::default(),
             chain_links_max: 128,
+            load_bytes_per_thread: 1024 * 1024,
             step_checkpoint_interval: std::time::Duration::from_secs(3),
             cache: None,
             clock: freshet_net::Clock::System,

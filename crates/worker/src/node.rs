@@ -172,7 +172,7 @@ async fn work(
         }
         // Framing a large result takes long if it must be swapped in. The leader's ticks must not queue behind that.
         may_frame = !has_more_to_send;
-        let Worker { network, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
+        let Worker { network, compute, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
         tokio::select! {
             biased;
             () = &mut shutdown => worker.config.process.drain(),
@@ -197,7 +197,7 @@ async fn work(
                 worker.exit |= worker.progress.draining && now - leader_heard > LEADERLESS_EXIT;
             }
             () = &mut probe => *worker.config.process.store_probe() = StoreProbe::Served(Instant::now()),
-            wake = poll_fn(|cx| poll_job(cx, job)) => worker.wake(wake),
+            wake = poll_fn(|cx| poll_job(cx, &mut **compute, job)) => worker.wake(wake),
             (peer, query, reply) = poll_fn(|cx| questions.poll_read(cx)) => worker.finish_read(peer, query, reply),
             event = leader.recv(network) => match event {
                 LinkEvent::Connecting => {
@@ -229,8 +229,13 @@ async fn work(
     Exit::Left
 }
 
-fn poll_job(cx: &mut Context<'_>, job: &mut Option<(Generation, oneshot::Receiver<Finished>)>) -> Poll<Wake> {
+fn poll_job(
+    cx: &mut Context<'_>,
+    compute: &mut dyn Compute,
+    job: &mut Option<(Generation, oneshot::Receiver<Finished>)>,
+) -> Poll<Wake> {
     let Some((generation, outcome)) = job else { return Poll::Pending };
+    std::task::ready!(compute.poll_paid(cx));
     let outcome = std::task::ready!(outcome.poll_unpin(cx)).expect("the engine panicked");
     let wake = Wake::Computed(*generation, outcome);
     *job = None;

@@ -7,6 +7,7 @@ mod changes;
 mod flood;
 mod forked_sinks;
 mod forks;
+mod organizing;
 mod resumer;
 mod sinks;
 mod stops;
@@ -33,8 +34,10 @@ pub use self::changes::{Changed, change_views};
 pub use self::flood::flood_a_fork;
 pub use self::forked_sinks::change_forked_views;
 pub use self::forks::{Forked, fork_and_merge};
+pub use self::organizing::organize;
 pub use self::sinks::send_views;
 pub use self::stops::stop_and_resume;
+pub use self::subscriber::MESSAGES_A_SECOND;
 pub use self::teams::{Regrouped, split_and_merge};
 use crate::world::{Dice, World};
 
@@ -124,6 +127,8 @@ struct Client<'a> {
     expects_stops: bool,
     /// A batch of an append-only table has fewer rows than this.
     batch_rows: usize,
+    /// Whether it sends batches while it waits for a change of the catalog. Otherwise it only pauses.
+    writes_meanwhile: bool,
 }
 
 /// Returns how many answers it has checked, once the storm is over and it has seen every view right.
@@ -179,6 +184,7 @@ impl Client<'_> {
             acknowledged,
             expects_stops: false,
             batch_rows: 20,
+            writes_meanwhile: true,
         }
     }
 
@@ -255,6 +261,9 @@ impl Client<'_> {
     }
 
     async fn write(&mut self) {
+        if !self.writes_meanwhile {
+            return self.pause().await;
+        }
         // In tiny steps, a pool without backpressure may be slower than the client, and then a split or a merge never ends.
         // Only there does the client keep its pace, and only after the faults. Until then the backlog grows unchecked.
         let may_pause = self.world.scenario.step_fuel != Fuel::UNLIMITED && self.catalog.find("calls").is_some();

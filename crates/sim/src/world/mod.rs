@@ -9,6 +9,7 @@ mod seats;
 mod wires;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -40,7 +41,7 @@ pub const TIME_OF_DAY: Timestamp = Timestamp(1_800_000_000_000_000);
 /// See [`Scenario::wrong_clock`].
 pub const WRONG_CLOCK_AHEAD: std::time::Duration = std::time::Duration::from_secs(86_400);
 
-/// A machine. It runs one process at a time, always under the same name, which is also its address.
+/// Where one node runs. It has one process at a time, always under the same name and at the same address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Host(usize);
 
@@ -56,13 +57,14 @@ pub enum Role {
     Gateway,
 }
 
-struct Machine {
+struct Node {
     role: Role,
     name: Name,
     threads: u16,
     memory_budget: u64,
     slowdown: Slowdown,
-    /// Of a worker: its position in [`Scenario::pools`].
+    /// Of a worker: the number of its machine, and its position in [`Scenario::pools`].
+    machine: usize,
     pool: usize,
     process: Option<Process>,
     /// Of a gateway's latest process, dead or alive.
@@ -75,7 +77,7 @@ pub struct World {
     pub wires: Wires,
     pub bucket: Bucket,
     pub recorder: Recorder,
-    machines: RefCell<Vec<Machine>>,
+    nodes: RefCell<Vec<Node>>,
     dice: RefCell<Dice>,
     panics: mpsc::Sender<Panic>,
     started: Instant,
@@ -88,7 +90,7 @@ impl World {
             wires: Wires::new(dice.fork(), scenario.network_latency),
             bucket: Bucket::new(dice.fork(), scenario.store_latency, panics.clone()),
             recorder: Recorder::default(),
-            machines: RefCell::default(),
+            nodes: RefCell::default(),
             dice: dice.into(),
             panics,
             started: Instant::now(),
@@ -113,12 +115,18 @@ impl World {
     }
 
     pub fn hosts(&self, role: Option<Role>) -> Vec<Host> {
-        let machines = self.machines.borrow();
-        (0..machines.len()).filter(|&i| role.is_none_or(|role| machines[i].role == role)).map(Host).collect()
+        let nodes = self.nodes.borrow();
+        (0..nodes.len()).filter(|&i| role.is_none_or(|role| nodes[i].role == role)).map(Host).collect()
+    }
+
+    /// The workers of each machine.
+    pub fn machines(&self) -> Vec<BTreeSet<Host>> {
+        let workers = self.hosts(Some(Role::Worker));
+        workers.chunks(self.scenario.workers_per_machine).map(|hosts| hosts.iter().copied().collect()).collect()
     }
 
     pub fn name(&self, host: Host) -> Name {
-        self.machines.borrow()[host.0].name.clone()
+        self.nodes.borrow()[host.0].name.clone()
     }
 
     /// Of any gateway, as a load balancer would choose.
@@ -127,7 +135,7 @@ impl World {
     }
 
     pub fn uplinks(&self) -> Vec<Uplink> {
-        self.machines.borrow().iter().filter_map(|machine| machine.uplink.clone()).collect()
+        self.nodes.borrow().iter().filter_map(|node| node.uplink.clone()).collect()
     }
 
     /// As a gateway that is in touch with a leader has it.
@@ -138,23 +146,28 @@ impl World {
 
     pub fn leader(&self) -> Option<Host> {
         let name = self.status()?.coordinator.clone();
-        self.machines.borrow().iter().position(|machine| machine.name == name).map(Host)
+        self.nodes.borrow().iter().position(|node| node.name == name).map(Host)
     }
 
     pub fn add(&self, role: Role) {
         let initial = format!("{role:?}").to_lowercase().remove(0);
         let name = format!("{initial}{}", self.hosts(Some(role)).len() + 1).into();
-        let threads = self.dice.borrow_mut().within(1..=self.scenario.threads_max);
+        let threads = match self.scenario.costs {
+            Some(_) => self.scenario.threads_max,
+            None => self.dice.borrow_mut().within(1..=self.scenario.threads_max),
+        };
         let memory_budget = match &self.scenario.memory_budgets[..] {
             [only] => *only,
             budgets => self.dice.borrow_mut().pick(budgets),
         };
         let slowdown = Slowdown::new(1.into());
-        let host = Host(self.machines.borrow().len());
-        let pool = self.hosts(Some(role)).len() % self.scenario.pools.len();
-        let machine = Machine {
+        let host = Host(self.nodes.borrow().len());
+        let machine = self.hosts(Some(role)).len() / self.scenario.workers_per_machine;
+        let pool = machine % self.scenario.pools.len();
+        let node = Node {
             role,
             name,
+            machine,
             pool,
             threads,
             memory_budget,
@@ -163,49 +176,51 @@ impl World {
             uplink: None,
             may_exit: false,
         };
-        self.machines.borrow_mut().push(machine);
+        self.nodes.borrow_mut().push(node);
         self.start(host);
     }
 
     /// Starts a new process, with nothing but the store to go by, unless one is running.
     pub fn start(&self, host: Host) {
-        let (machine, mut dice) = (&mut self.machines.borrow_mut()[host.0], self.dice.borrow_mut().fork());
-        let name = machine.name.clone();
-        match &machine.process {
+        let (node, mut dice) = (&mut self.nodes.borrow_mut()[host.0], self.dice.borrow_mut().fork());
+        let name = node.name.clone();
+        match &node.process {
             Some(process) if !process.has_exited() => return,
-            Some(_) => assert!(machine.may_exit, "{name} exited although nobody asked it to"),
+            Some(_) => assert!(node.may_exit, "{name} exited although nobody asked it to"),
             None => {}
         }
         let store = Store::over(self.bucket.client(host), dice.seed());
-        let network = self.wires.plug(host, name.clone());
+        let shares_machine = node.role == Role::Worker && self.scenario.workers_per_machine > 1;
+        let address = if shares_machine { format!("m{}:{name}", node.machine + 1).into() } else { name.clone() };
+        let network = self.wires.plug(host, address.clone());
         let skew = dice.span(self.scenario.clock_skew);
         let origin = TIME_OF_DAY + self.started.elapsed() + skew - dice.span(self.scenario.clock_skew);
         let origin = if self.scenario.wrong_clock() == Some(host.0) { origin + WRONG_CLOCK_AHEAD } else { origin };
         let clock = Clock::Simulated { origin, at: Instant::now() };
         let span = tracing::error_span!("", message = %name);
 
-        machine.process = Some(Process::spawn(self.panics.clone(), |terminated| {
+        node.process = Some(Process::spawn(self.panics.clone(), |terminated| {
             let shutdown = terminated.map(drop);
-            let main = match machine.role {
+            let main = match node.role {
                 Role::Coordinator => {
                     let config = self.scenario.coordinator(name);
                     freshet_coordinator::run(config, store, network, clock, Store::usage, shutdown).boxed()
                 }
                 Role::Worker => {
-                    let config = self.scenario.worker(name, machine.pool, machine.threads, machine.memory_budget);
-                    let config = freshet_worker::Config { clock, ..config };
-                    machine.may_exit |= self.scenario.runaways;
-                    Seats::new(self, host, machine, config, store, dice).serve(network, shutdown).boxed()
+                    let usual = freshet_worker::Config::new(name, address, node.threads, node.memory_budget);
+                    let config = freshet_worker::Config { clock, ..self.scenario.worker(usual, node.pool) };
+                    node.may_exit |= self.scenario.runaways;
+                    Seats::new(self, host, node, config, store, dice).serve(network, shutdown).boxed()
                 }
                 Role::Gateway => {
-                    let (uplink, node) = freshet_uplink::connect(name, store, network, clock);
+                    let (uplink, running) = freshet_uplink::connect(name, store, network, clock);
                     let pools = self.scenario.pools.iter().map(|(name, _)| name.clone()).collect();
-                    machine.uplink = Some(uplink.clone());
+                    node.uplink = Some(uplink.clone());
                     if self.scenario.real_engine {
-                        return node.map(drop).boxed().instrument(span);
+                        return running.map(drop).boxed().instrument(span);
                     }
-                    let node = join(node, consent_to_rest(uplink.clone(), self.recorder.clone()));
-                    join(node, clients::read(host, uplink, pools, self.recorder.clone(), dice)).map(drop).boxed()
+                    let running = join(running, consent_to_rest(uplink.clone(), self.recorder.clone()));
+                    join(running, clients::read(host, uplink, pools, self.recorder.clone(), dice)).map(drop).boxed()
                 }
             };
             main.instrument(span)
@@ -213,25 +228,25 @@ impl World {
     }
 
     pub fn kill(&self, host: Host) {
-        self.machines.borrow_mut()[host.0].process = None;
+        self.nodes.borrow_mut()[host.0].process = None;
     }
 
     pub fn terminate(&self, host: Host) {
         self.expect_exit(host);
-        self.machines.borrow_mut()[host.0].process.iter_mut().for_each(Process::terminate);
+        self.nodes.borrow_mut()[host.0].process.iter_mut().for_each(Process::terminate);
     }
 
     /// It holds for the host's later processes too, since a request to drain a name can be long on its way.
     pub fn expect_exit(&self, host: Host) {
-        self.machines.borrow_mut()[host.0].may_exit = true;
+        self.nodes.borrow_mut()[host.0].may_exit = true;
     }
 
     pub fn pause(&self, host: Host) -> Option<Pause> {
-        self.machines.borrow()[host.0].process.as_ref().map(Process::pause)
+        self.nodes.borrow()[host.0].process.as_ref().map(Process::pause)
     }
 
     pub fn slow_down(&self, host: Host, factor: u32) {
-        self.machines.borrow()[host.0].slowdown.store(factor, Relaxed);
+        self.nodes.borrow()[host.0].slowdown.store(factor, Relaxed);
     }
 }
 

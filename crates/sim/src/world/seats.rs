@@ -1,6 +1,7 @@
 //! A worker's process, which has an engine and an endpoint for each team that it serves.
 
 use std::future::pending;
+use std::sync::{Arc, Mutex};
 
 use freshet_dataflow::Dataflow;
 use freshet_net::{Network, endpoint_address};
@@ -9,9 +10,11 @@ use freshet_store::Store;
 use freshet_worker::{Config, Exit};
 use futures::FutureExt;
 use futures::future::{BoxFuture, select};
+use tokio::time::Instant;
 
 use super::compute::Simulated;
-use super::{Bucket, Core, Dice, Host, Machine, Slowdown, Wires, World};
+use super::{Bucket, Core, Dice, Host, Node, Wires, World};
+use crate::costs::{Cores, Processor};
 use crate::history::Recorder;
 use crate::model::{Memory, Model};
 use crate::scenario::Scenario;
@@ -24,7 +27,7 @@ pub struct Seats {
     recorder: Recorder,
     host: Host,
     pool: usize,
-    slowdown: Slowdown,
+    cores: Cores,
     /// That of the first seat.
     config: Config,
     store: Store,
@@ -32,10 +35,22 @@ pub struct Seats {
 }
 
 impl Seats {
-    pub(super) fn new(world: &World, host: Host, machine: &Machine, config: Config, store: Store, dice: Dice) -> Seats {
+    pub(super) fn new(world: &World, host: Host, node: &Node, config: Config, store: Store, dice: Dice) -> Seats {
         let (scenario, bucket, wires) = (world.scenario.clone(), world.bucket.clone(), world.wires.clone());
-        let (recorder, pool, slowdown) = (world.recorder.clone(), machine.pool, machine.slowdown.clone());
-        Seats { scenario, bucket, wires, recorder, host, pool, slowdown, config, store, dice }
+        let free_at = Arc::new(Mutex::new(Instant::now()));
+        let cores = Cores { machine: node.machine, slowdown: node.slowdown.clone(), free_at };
+        Seats {
+            scenario,
+            bucket,
+            wires,
+            recorder: world.recorder.clone(),
+            host,
+            pool: node.pool,
+            cores,
+            config,
+            store,
+            dice,
+        }
     }
 
     /// Runs the process to its end. `network` is the first seat's.
@@ -55,7 +70,11 @@ impl Seats {
         network: Network,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> BoxFuture<'static, Exit> {
-        let (engine, slowdown) = (self.engine(&config), self.slowdown.clone());
+        if let Some(costs) = self.scenario.costs.clone() {
+            let processor = Processor::new(costs, self.cores.clone(), &config, self.dice.fork());
+            return freshet_worker::run(config, self.store.clone(), network, processor, shutdown).boxed();
+        }
+        let (engine, slowdown) = (self.engine(&config), self.cores.slowdown.clone());
         let (core, jobs) = Core::new(
             config.replica.team.clone(),
             engine,
@@ -74,7 +93,7 @@ impl Seats {
             let mut dataflow = Dataflow::new(1, config.memory_budget).in_team(config.replica.team.clone());
             dataflow.set_fuel(self.scenario.step_fuel);
             if self.scenario.spilling {
-                dataflow.spill_beyond(0, std::sync::Arc::new(self.bucket.clone()));
+                dataflow.spill_beyond(0, Arc::new(self.bucket.clone()));
             }
             Box::new(dataflow)
         } else {

@@ -51,6 +51,12 @@ pub struct Cut {
     pub to: BTreeSet<Host>,
 }
 
+impl Cut {
+    pub fn both_ways(a: &BTreeSet<Host>, b: &BTreeSet<Host>) -> Vec<Cut> {
+        vec![Cut { from: a.clone(), to: b.clone() }, Cut { from: b.clone(), to: a.clone() }]
+    }
+}
+
 /// Only the allowed hosts can dial those behind it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Firewall {

@@ -2,6 +2,8 @@
 //!
 //! With `--nocapture`, each seed prints its digests. Those of two runs must be the same, or a test could fail by chance.
 
+mod lasting;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
