@@ -126,8 +126,10 @@ class Clients:
             status, reply = await self.post(producer, seq + 10**6, "doses", stray)
             right = status == 409 and reply["error"]["expected_seq"] == seq
         elif mistake == 2 and seq > 1:
-            status, reply = await self.post(producer, self.rng.randrange(1, seq), "doses", stray)
-            right = status == 200 and reply["duplicate"]
+            used = self.rng.choice([1, seq - 1, self.rng.randrange(1, seq)])
+            status, reply = await self.post(producer, used, "doses", stray)
+            is_too_old = 1 < used < seq - 64
+            right = status == 200 and reply["duplicate"] and reply["unverified"] if is_too_old else status == 409 and reply["error"]["code"] == "seq_taken"
         else:
             right = True
         if not right:

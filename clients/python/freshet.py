@@ -17,7 +17,6 @@ import threading
 import time
 import uuid
 import weakref
-import zlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from decimal import Decimal, InvalidOperation
@@ -43,11 +42,9 @@ RECONNECT_SPREAD_SECONDS = 0.8
 
 _LOG = logging.getLogger("freshet")
 _LATE = "behind the watermark, and are only in the table of late rows"
-# The most refused batches in a row that a producer notes. The cluster remembers each for ever.
-_NOTES_MAX = 64
 _NDJSON = "application/x-ndjson"
-# A gateway gives the first only once it knows that a batch's `seq` is unused, and the second before it reads the batch.
-_UNUSED_SEQ_STATUSES, _UNREAD_BATCH_STATUSES = (400, 404, 409, 413, 415), (401, 403)
+# A gateway gives the first only once it knows that a batch is not stored, and the second before it reads the batch.
+_UNSTORED_STATUSES, _UNREAD_BATCH_STATUSES = (400, 404, 409, 413, 415), (401, 403)
 
 
 class Error(Exception):
@@ -97,8 +94,9 @@ class Client:
                 if error.code != "connection_refused" or not untried:
                     raise
 
-    def producer(self, name: str | None = None, seq: int = 1) -> Producer:
-        return Producer(self, name, seq)
+    def producer(self, name: str | None = None, seq: int = 1, hash: str | None = None) -> Producer:
+        """A named producer may start at any `seq`, with the `hash` that it had there."""
+        return Producer(self, name, seq, hash)
 
     def subscribe(
         self,
@@ -257,27 +255,37 @@ class _Inbox:
             raise arrival
 
 
+# A table, whether the rows are keys to delete, the rows, and a digest.
+_Batch = tuple[str, bool, bytes, "str | None"]
+
+
 class Producer:
     """Sends one batch at a time, in order."""
 
-    def __init__(self, client: Client, name: str | None, seq: int):
+    def __init__(self, client: Client, name: str | None, seq: int, hash: str | None = None):
         self.name, self.seq, self._is_named = name or uuid.uuid4().hex, seq, bool(name)
-        # A program that names its producer may send an earlier run's batches, which are known only by their numbers.
+        # A program that names its producer may send an earlier run's batches, which must then prove to be the same.
         self._may_replay = self._is_named
-        # A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it.
+        # A number that no earlier run has used, since this one has stored the batch before it.
         self._unused_seq = 0
-        # The notes of the batches that have been refused under one number, in their order.
-        self._refused_seq, self._unsent_notes = 0, []
+        self._hash, self._hash_seq = hash, seq
         # After a fork, only the process that takes this lock first may replay.
         self._replay_claim = None
         self._client, self._turn = client, threading.Lock()
-        # The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost.
+        # The batch that may have used up `seq`. Another in its place would be refused.
         self._in_doubt, self._batch_id = None, 0
         _PRODUCERS.add(self)
 
-    def send(self, table: str, rows: Iterable[Mapping], delete: bool = False) -> dict:
-        """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on."""
-        batch = (table, delete, "".join(_dumps(row) + "\n" for row in rows).encode())
+    @property
+    def hash(self) -> str | None:
+        """The running hash of the batches before `seq`. Save the two together, to start there after a restart."""
+        return self._hash if self._hash_seq == self.seq else None
+
+    def send(self, table: str, rows: Iterable[Mapping], delete: bool = False, digest: str | None = None) -> dict:
+        """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on.
+
+        A replay is compared by the `digest`, if the batch has one, and otherwise by its table and its rows."""
+        batch = (table, delete, "".join(_dumps(row) + "\n" for row in rows).encode(), digest)
         with self._turn:
             if claim := self._replay_claim:
                 self._may_replay, self._replay_claim = self._may_replay and claim.acquire(False), None
@@ -285,104 +293,39 @@ class Producer:
                 self._batch_id = random.SystemRandom().randrange(1, 2**63)
             elif self._in_doubt != batch:
                 raise Error("in_doubt", "The last batch may or may not have arrived.", "Send it again first.")
-            if self._refused_seq != self.seq:
-                self._refused_seq, self._unsent_notes = self.seq, []
+            proof = {} if digest is None else {"digest": digest}
+            if self._replays():
+                proof["replay"] = self.hash or ""
             try:
-                self._check_number_is_free(batch)
-                ack = self._persist(batch, batch[2], _NDJSON)
-            except Error as refusal:
-                ack = self._in_doubt and self._ask_if_stored(batch)
-                if self._is_named and not self._in_doubt and refusal.status != 409:
-                    self._note_refusal(batch)
-                if not ack or self._was_refused_before(batch):
+                ack = self._persist(batch, proof, batch[2], _NDJSON)
+            except Error:
+                if not (ack := self._in_doubt and self._ask_if_stored(batch)):
                     raise
-            if ack["duplicate"] and not ack["rows"] and self._was_refused_before(batch):
-                # Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
-                raise self._send_aside(batch, (self.name, 2**53), batch[2], _NDJSON)
             if not ack["duplicate"] or self.seq == self._unused_seq:
-                for note in self._unsent_notes if self.seq == self._unused_seq else ():
-                    if note != self._note_of(batch):
-                        self._send_aside(batch, (note, 1), b"", _NDJSON)
                 self._unused_seq = self.seq + 1
-            self.seq, self._in_doubt, self._unsent_notes = self.seq + 1, None, []
+            self.seq, self._in_doubt = self.seq + 1, None
+            self._hash, self._hash_seq = ack.get("hash"), self.seq
         if "warning" in ack:
             _warn_once(table, ack["warning"])
         if "late_rows" in ack:
             _warn_once(table, f"some rows were {_LATE}")
         return ack
 
-    def _ask_if_stored(self, batch: tuple[str, bool, bytes]) -> dict | None:
-        """A batch without a format is a duplicate if its `seq` is used, and is otherwise refused."""
+    def _ask_if_stored(self, batch: _Batch) -> dict | None:
+        """A request without a format is a duplicate if the batch with its id is stored, and is otherwise refused."""
         try:
-            return self._persist(batch, b"", "application/octet-stream") | {"rows": batch[2].count(b"\n")}
+            return self._persist(batch, {}, b"", "application/octet-stream") | {"rows": batch[2].count(b"\n")}
         except Error:
             return None
 
     def _replays(self) -> bool:
         return self._may_replay and self.seq != self._unused_seq
 
-    def _note_of(self, batch: tuple[str, bool, bytes] | None) -> str:
-        """The name whose one empty batch notes that this batch was refused, and another stored under the present number.
-        `None` stands for all those that were too many to be noted."""
-        return f"{self.name[:50]}:refused:{self.seq}:{zlib.crc32(repr((self.name, batch)).encode())}"
-
-    def _note_refusal(self, batch: tuple[str, bool, bytes]) -> None:
-        notes = self._unsent_notes
-        if len(notes) <= _NOTES_MAX and self._note_of(batch) not in notes:
-            notes.append(self._note_of(batch if len(notes) < _NOTES_MAX else None))
-
-    def _check_number_is_free(self, batch: tuple[str, bool, bytes]) -> None:
-        """A batch that was refused unread may be the one that an earlier run has stored under the present number."""
-        notes = self._unsent_notes
-        if self._in_doubt or not self._replays() or not notes or notes[0] == self._note_of(batch):
-            return
-        if not self._is_used(batch, (self.name, self.seq)):
-            self._unused_seq = self.seq
-            return
-        for note in itertools.takewhile(self._note_of(batch).__ne__, notes):
-            if note == self._note_of(None) or not self._is_used(batch, (note, 1)):
-                message = f"An earlier run has stored batch {self.seq}, which may be one that was just refused."
-                raise Error("in_doubt", message, "Send that again first, or start after it.")
-
-    def _was_refused_before(self, batch: tuple[str, bool, bytes]) -> bool:
-        """Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next."""
-        if not self._replays():
-            return False
-        if self._is_used(batch, (self._note_of(batch), 1)):
-            self._in_doubt = None
-            return True
-        if self._is_used(batch, (self._note_of(None), 1)):
-            message = f"An earlier run was refused too many batches before batch {self.seq} to tell whether this is one of them."
-            raise Error("in_doubt", message, "Start after that batch.")
-        return False
-
-    def _is_used(self, batch: tuple[str, bool, bytes], sender: tuple[str, int]) -> bool:
-        """Whether a batch is stored under that name and number. It asks by way of this batch's table."""
-        refusal = self._send_aside(batch, sender, b"", "application/octet-stream")
-        if refusal and (refusal.code == "http_error" or refusal.status not in _UNUSED_SEQ_STATUSES):
-            raise refusal
-        return not refusal
-
-    def _send_aside(self, batch: tuple[str, bool, bytes], sender: tuple[str, int], body: bytes, content_type: str) -> Error | None:
-        """Sends the body under another name and number, and gives the refusal if there is one."""
-        query = {"producer": sender[0], "seq": sender[1]} | ({"op": "delete"} if batch[1] else {})
-        path, timeout = f"tables/{quote(batch[0], safe='')}/rows", ACK_WAIT_SECONDS + len(body) / UPLOAD_BYTES_PER_SECOND_MIN
-        while True:
-            try:
-                self._client._post(path, query, body, content_type, timeout)
-                return None
-            except Unavailable as error:
-                time.sleep(error.pause_seconds)
-            except Error as error:
-                return error
-
-    def _persist(self, batch: tuple[str, bool, bytes], body: bytes, content_type: str) -> dict:
+    def _persist(self, batch: _Batch, proof: dict[str, str], body: bytes, content_type: str) -> dict:
         """Sends the body under the batch's number until it is acknowledged or refused."""
-        (table, delete, _), timeout, began = batch, ACK_WAIT_SECONDS, time.monotonic()
+        (table, delete, *_), timeout, began = batch, ACK_WAIT_SECONDS, time.monotonic()
         while True:
-            query = {"producer": self.name, "seq": self.seq} | ({"op": "delete"} if delete else {})
-            if not self._replays():
-                query["batch"] = self._batch_id
+            query = {"producer": self.name, "seq": self.seq, "batch": self._batch_id} | proof | ({"op": "delete"} if delete else {})
             doubt_before, self._in_doubt, sent_at = self._in_doubt, batch, time.monotonic()
             try:
                 return self._client._post(f"tables/{quote(table, safe='')}/rows", query, body, content_type, timeout)
@@ -395,11 +338,8 @@ class Producer:
                 time.sleep(error.pause_seconds)
             except Error as error:
                 status = None if error.code == "http_error" else error.status
-                if status in _UNUSED_SEQ_STATUSES + _UNREAD_BATCH_STATUSES:
-                    self._in_doubt = None if status in _UNUSED_SEQ_STATUSES else doubt_before
-                if status in _UNUSED_SEQ_STATUSES:
-                    # An earlier attempt may yet arrive, and the next batch must not pass for it.
-                    self._unused_seq = self.seq
+                if status in _UNSTORED_STATUSES + _UNREAD_BATCH_STATUSES:
+                    self._in_doubt = None if status in _UNSTORED_STATUSES else doubt_before
                 if error.code != "seq_taken" or self._is_named:
                     raise
                 self._rename()

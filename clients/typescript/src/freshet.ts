@@ -5,12 +5,9 @@ const RETRY_PAUSE_MS = 200;
 const ACK_WAIT_MS = 15_000;
 /** A gateway refuses a batch that comes more slowly than this. */
 const UPLOAD_BYTES_PER_MS_MIN = 64;
-/** The most refused batches in a row that a producer notes. The cluster remembers each for ever. */
-const NOTES_MAX = 64;
-const UNNOTED = "";
 const NDJSON = "application/x-ndjson";
-/** A gateway gives these only once it knows that a batch's `seq` is unused. */
-const UNUSED_SEQ_STATUSES = [400, 404, 409, 413, 415];
+/** A gateway gives these only once it knows that a batch is not stored. */
+const UNSTORED_STATUSES = [400, 404, 409, 413, 415];
 /** It gives these before it reads a batch. */
 const UNREAD_BATCH_STATUSES = [401, 403];
 /** Once the turns of a loop over `live` have taken this long together, it skips ahead to the newest message. */
@@ -35,8 +32,8 @@ const LATE = "behind the watermark, and are only in the table of late rows";
 export type Token = string | (() => string | Promise<string>);
 export type Row = Record<string, unknown>;
 export type Column = { name: string; type: string };
-/** The batch is durable, and in every result from `epoch` on. */
-export type Ack = { epoch: number; rows: number; late_rows?: number; duplicate: boolean; warning?: string };
+/** The batch is durable, and in every result from `epoch` on. If it is `unverified`, a later batch of the replay must show that. */
+export type Ack = { epoch: number; rows: number; late_rows?: number; duplicate: boolean; unverified?: boolean; hash?: string; warning?: string };
 
 /** A view's query fails on the present data. It sends no rows until it heals, and then a snapshot comes. */
 export type ViewError = { code: string; message: string; expression: string | null };
@@ -166,8 +163,9 @@ export class Client {
     }
   }
 
-  producer(name?: string, seq = 1): Producer {
-    return new Producer(this.#gateways, name, seq);
+  /** A named producer may start at any `seq`, with the `hash` that it had there. */
+  producer(name?: string, seq = 1, hash?: string): Producer {
+    return new Producer(this.#gateways, name, seq, hash);
   }
 
   /** Gives every message, across any interruption. When the cluster ends it, throws with the reason as the code. */
@@ -269,24 +267,24 @@ export class Client {
 /** Sends one batch at a time, in the order of the calls. */
 export class Producer {
   #turn: Promise<unknown> = Promise.resolve();
-  /** The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost. */
+  /** The batch that may have used up `seq`. Another in its place would be refused. */
   #inDoubt: string | null = null;
   #batchId = "";
   #name: string;
-  /** A program that names its producer may send an earlier run's batches, which are known only by their numbers. */
+  /** A program that names its producer may send an earlier run's batches, which must then prove to be the same. */
   readonly #isNamed: boolean;
-  /** A number that no earlier run has used, since this one has stored the batch before it, or has had one refused under it. */
+  /** A number that no earlier run has used, since this one has stored the batch before it. */
   #unusedSeq = 0;
-  /** The notes of the batches that have been refused under one number, in their order. */
-  readonly #unsentNotes = new Set<string>();
-  #refusedSeq = 0;
+  #hash: { seq: number; hash: string | undefined };
   readonly #warnings = new Set<string>();
 
   constructor(
     private readonly gateways: Gateways,
     name: string | undefined,
     public seq: number,
+    hash?: string,
   ) {
+    this.#hash = { seq, hash };
     this.#name = name ?? randomName();
     this.#isNamed = name !== undefined;
   }
@@ -295,14 +293,22 @@ export class Producer {
     return this.#name;
   }
 
-  /** Resolves once the rows are durable, however long that takes. */
-  async send(table: string, rows: Row[], options: { delete?: boolean } = {}): Promise<Ack> {
+  /** The running hash of the batches before `seq`. Save the two together, to start there after a restart. */
+  get hash(): string | undefined {
+    return this.#hash.seq === this.seq ? this.#hash.hash : undefined;
+  }
+
+  /**
+   * Resolves once the rows are durable, however long that takes.
+   * A replay is compared by the `digest`, if the batch has one, and otherwise by its table and its rows.
+   */
+  async send(table: string, rows: Row[], options: { delete?: boolean; digest?: string } = {}): Promise<Ack> {
     const unfit = new Map<string, FreshetError>();
     const body = rows.map((row) => `${stringify(row, unfit)}\n`).join("");
     const path = `tables/${encodeURIComponent(table)}/rows?${options.delete ? "op=delete&" : ""}`;
     const ack = this.#turn.then(async () => {
       if (unfit.size > 0) await this.#checkIgnored(table, unfit);
-      const stored = await this.#store(path, body);
+      const stored = await this.#store(path, body, options.digest);
       if (stored.warning) this.#warnOnce(`${table}: ${stored.warning}`);
       if (stored.late_rows) this.#warnOnce(`${table}: some rows were ${LATE}`);
       return stored;
@@ -340,112 +346,30 @@ export class Producer {
     }
   }
 
-  async #store(path: string, body: string): Promise<Ack> {
-    if (this.#inDoubt !== null && this.#inDoubt !== path + body) {
+  async #store(path: string, body: string, digest: string | undefined): Promise<Ack> {
+    const batch = JSON.stringify([path, digest]) + body;
+    if (this.#inDoubt !== null && this.#inDoubt !== batch) {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
     if (this.#inDoubt === null) this.#batchId = randomId();
-    if (this.#refusedSeq !== this.seq) this.#unsentNotes.clear();
-    this.#refusedSeq = this.seq;
-    const sent = this.#checkNumberIsFree(path, body).then(() => this.#persist(path, path + body, body, NDJSON));
-    const ack = await sent.catch(async (refused) => {
-      // A batch without a format is a duplicate if its `seq` is used, and is otherwise refused.
-      const stored = this.#inDoubt && (await this.#persist(path, path + body, "", "application/octet-stream").catch(() => null));
-      if (this.#isNamed && !this.#inDoubt && refused.status !== 409) this.#noteRefusal(path + body);
-      if (!stored || (await this.#wasRefusedBefore(path, body))) throw refused;
+    const replays = this.#isNamed && this.seq !== this.#unusedSeq;
+    const proof = { ...(digest !== undefined && { digest }), ...(replays && { replay: this.hash ?? "" }) };
+    const ack = await this.#persist(path, batch, proof, body, NDJSON).catch(async (refused) => {
+      // A request without a format is a duplicate if the batch with its id is stored, and is otherwise refused.
+      const stored = this.#inDoubt && (await this.#persist(path, batch, {}, "", "application/octet-stream").catch(() => null));
+      if (!stored) throw refused;
       return { ...stored, rows: body.split("\n").length - 1 };
     });
-    if (ack.duplicate && !ack.rows && (await this.#wasRefusedBefore(path, body))) {
-      // Under a number that skips ahead, the gateway says why it can't read the batch, and stores nothing.
-      throw await this.#sendAside(path, this.name, Number.MAX_SAFE_INTEGER, body, NDJSON);
-    }
-    if (this.#unsentNotes.size && this.seq === this.#unusedSeq) {
-      this.#unsentNotes.delete(this.#noteOf(path + body));
-      for (const note of this.#unsentNotes) await this.#sendAside(path, note, 1, "", NDJSON);
-    }
     if (!ack.duplicate || this.seq === this.#unusedSeq) this.#unusedSeq = this.seq + 1;
     [this.seq, this.#inDoubt] = [this.seq + 1, null];
-    this.#unsentNotes.clear();
+    this.#hash = { seq: this.seq, hash: ack.hash };
     return ack;
   }
 
-  get #replays(): boolean {
-    return this.#isNamed && this.seq !== this.#unusedSeq;
-  }
-
-  /**
-   * The name whose one empty batch notes that this batch was refused, and another stored under the present number.
-   * `UNNOTED` stands for all those that were too many to be noted.
-   */
-  #noteOf(batch: string): string {
-    let hash = 0x811c9dc5;
-    for (const letter of this.name + batch) hash = Math.imul(hash ^ letter.codePointAt(0)!, 0x01000193) >>> 0;
-    return `${this.name.slice(0, 50)}:refused:${this.seq}:${hash}`;
-  }
-
-  #noteRefusal(batch: string): void {
-    const notes = this.#unsentNotes;
-    if (!notes.has(this.#noteOf(batch))) notes.add(this.#noteOf(notes.size < NOTES_MAX ? batch : UNNOTED));
-  }
-
-  /** A batch that was refused unread may be the one that an earlier run has stored under the present number. */
-  async #checkNumberIsFree(path: string, body: string): Promise<void> {
-    const notes = [...this.#unsentNotes];
-    if (this.#inDoubt !== null || !this.#replays || !notes.length || notes[0] === this.#noteOf(path + body)) return;
-    if (!(await this.#isUsed(path, this.name, this.seq))) {
-      this.#unusedSeq = this.seq;
-      return;
-    }
-    for (const note of notes) {
-      if (note === this.#noteOf(path + body)) return;
-      if (note === this.#noteOf(UNNOTED) || !(await this.#isUsed(path, note, 1))) {
-        const message = `An earlier run has stored batch ${this.seq}, which may be one that was just refused.`;
-        throw new FreshetError("in_doubt", message, "Send that again first, or start after it.");
-      }
-    }
-  }
-
-  /** Whether a batch that would be refused is a duplicate only because an earlier run gave its number to the next. */
-  async #wasRefusedBefore(path: string, body: string): Promise<boolean> {
-    if (!this.#replays) return false;
-    if (await this.#isUsed(path, this.#noteOf(path + body), 1)) {
-      this.#inDoubt = null;
-      return true;
-    }
-    if (await this.#isUsed(path, this.#noteOf(UNNOTED), 1)) {
-      const message = `An earlier run was refused too many batches before batch ${this.seq} to tell whether this is one of them.`;
-      throw new FreshetError("in_doubt", message, "Start after that batch.");
-    }
-    return false;
-  }
-
-  /** Whether a batch is stored under that name and number. It asks by way of this path's table. */
-  async #isUsed(path: string, producer: string, seq: number): Promise<boolean> {
-    const refusal = await this.#sendAside(path, producer, seq, "", "application/octet-stream");
-    if (refusal && (refusal.code === "http_error" || !UNUSED_SEQ_STATUSES.includes(refusal.status ?? 0))) throw refusal;
-    return !refusal;
-  }
-
-  /** Sends the body under another name and number, and gives the refusal if there is one. */
-  async #sendAside(path: string, producer: string, seq: number, body: string, type: string): Promise<FreshetError | null> {
-    const query = new URLSearchParams({ producer, seq: `${seq}` });
-    const silenceMs = ACK_WAIT_MS + new Blob([body]).size / UPLOAD_BYTES_PER_MS_MIN;
-    for (;;) {
-      try {
-        await this.gateways.json<Ack>(`${path}${query}`, { body, type, silenceMs });
-        return null;
-      } catch (error) {
-        if (error instanceof Unavailable) await sleep(error.pauseMs);
-        else if (error instanceof FreshetError) return error;
-        else throw error;
-      }
-    }
-  }
-
   /** Sends the body under the batch's number until it is acknowledged or refused. */
-  async #persist(path: string, batch: string, body: string, type: string): Promise<Ack> {
+  async #persist(path: string, batch: string, proof: Record<string, string>, body: string, type: string): Promise<Ack> {
     for (let silenceMs = ACK_WAIT_MS, began = Date.now(); ; ) {
-      const query = new URLSearchParams({ producer: this.name, seq: `${this.seq}`, ...(!this.#replays && { batch: this.#batchId }) });
+      const query = new URLSearchParams({ producer: this.name, seq: `${this.seq}`, batch: this.#batchId, ...proof });
       const [doubtBefore, sentAt] = [this.#inDoubt, Date.now()];
       this.#inDoubt = batch;
       try {
@@ -457,11 +381,7 @@ export class Producer {
           throw error;
         }
         const status = error.code === "http_error" ? 0 : (error.status ?? 0);
-        this.#inDoubt = UNUSED_SEQ_STATUSES.includes(status) ? null : UNREAD_BATCH_STATUSES.includes(status) ? doubtBefore : batch;
-        if (UNUSED_SEQ_STATUSES.includes(status)) {
-          // An earlier attempt may yet arrive, and the next batch must not pass for it.
-          this.#unusedSeq = this.seq;
-        }
+        this.#inDoubt = UNSTORED_STATUSES.includes(status) ? null : UNREAD_BATCH_STATUSES.includes(status) ? doubtBefore : batch;
         if (error.code === "seq_taken" && !this.#isNamed) {
           // A copy of this process has the same name.
           [this.#name, this.seq] = [randomName(), 1];

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tokio::task::JoinHandle;
 
-use crate::producer::{ACK_TIMEOUT, leaves_doubt};
+use crate::producer::{ACK_TIMEOUT, digest, leaves_doubt};
 use crate::{Ack, Batch, Error, Producer};
 
 /// Enough for a gateway to decode on several cores while earlier batches wait for their epoch.
@@ -34,8 +34,14 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
+    /// It takes only a producer [of a load](Producer::of_load), since a running hash would have to wait for each answer.
     pub fn new(producer: Producer) -> Pipeline {
+        assert!(producer.is_of_load, "a pipeline carries no running hash");
         Pipeline { producer, under_way: VecDeque::new(), window: 1, has_lost_attempt: false, given_up: Vec::new() }
+    }
+
+    pub fn batches_under_way(&self) -> usize {
+        self.under_way.len()
     }
 
     pub fn is_full(&self) -> bool {
@@ -46,7 +52,8 @@ impl Pipeline {
     pub fn push(&mut self, batch: Batch) {
         let (client, name, sent) = (self.producer.client.clone(), self.producer.name.clone(), batch.clone());
         let seq = self.producer.next_seq + self.under_way.len() as u64;
-        let attempt = tokio::spawn(async move { client.ingest(&name, seq, &sent, ACK_TIMEOUT).await });
+        let attempt =
+            tokio::spawn(async move { client.ingest_as(&name, seq, &[digest(&sent)], &sent, ACK_TIMEOUT).await });
         self.under_way.push_back((batch, Instant::now(), attempt));
     }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Client, Epoch, Error, Refusal};
 
@@ -82,27 +83,38 @@ pub struct Ack {
     pub late_rows: u64,
     /// Whether the cluster already had this batch, from an earlier attempt.
     pub duplicate: bool,
+    /// The producer's running hash, by which a replay proves itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hash: Option<String>,
     /// Says how the batch was read, if its sender may not have meant that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
 }
 
+/// A parameter by which a gateway tells a batch from another with its `seq`.
+type Mark = (&'static str, String);
+
+/// Has a batch known by its bytes alone.
+pub(crate) fn digest(batch: &Batch) -> Mark {
+    ("digest", format!("{:x}", xxh3_64(&batch.body)))
+}
+
 impl Client {
     /// Makes one attempt to send a producer's batch. `seq` is the batch's number, counted from 1.
     pub async fn ingest(&self, producer: &str, seq: u64, batch: &Batch, timeout: Duration) -> Result<Ack, Error> {
-        self.ingest_as(producer, (seq, None), batch, timeout).await
+        self.ingest_as(producer, seq, &[], batch, timeout).await
     }
 
-    /// With an id, the batch is refused if another has its `seq`.
-    async fn ingest_as(
+    pub(crate) async fn ingest_as(
         &self,
         producer: &str,
-        (seq, id): (u64, Option<u64>),
+        seq: u64,
+        marks: &[Mark],
         batch: &Batch,
         timeout: Duration,
     ) -> Result<Ack, Error> {
         let mut parameters = vec![("producer", producer.to_owned()), ("seq", seq.to_string())];
-        parameters.extend(id.map(|id| ("batch", id.to_string())));
+        parameters.extend_from_slice(marks);
         if batch.delete {
             parameters.push(("op", "delete".to_owned()));
         }
@@ -117,10 +129,10 @@ impl Client {
         .await
     }
 
-    /// Makes one attempt to learn whether a `seq` is used. A batch without a format is then a duplicate, and is otherwise
-    /// refused.
-    async fn ask_if_stored(&self, producer: &str, seq: u64, table: &str) -> Result<Ack, Error> {
-        let parameters = [("producer", producer.to_owned()), ("seq", seq.to_string())];
+    /// Makes one attempt to learn whether the batch with this mark is stored. A request without a format is then a duplicate,
+    /// and is otherwise refused.
+    async fn ask_if_stored(&self, producer: &str, seq: u64, mark: &Mark, table: &str) -> Result<Ack, Error> {
+        let parameters = [("producer", producer.to_owned()), ("seq", seq.to_string()), mark.clone()];
         let empty = |request: RequestBuilder| request.header("content-length", 0).timeout(ACK_TIMEOUT);
         self.json(Method::POST, &["tables", table, "rows"], &parameters, empty).await
     }
@@ -132,17 +144,28 @@ pub struct Producer {
     pub(crate) client: Client,
     pub(crate) name: String,
     pub(crate) next_seq: u64,
-    /// The batch that may have used up `next_seq`. Another in its place would be taken for a duplicate, and lost.
+    /// The batch that may have used up `next_seq`. Another in its place would be refused.
     pub(crate) in_doubt: Option<Batch>,
-    /// The next batch's id, if an attempt of a refused one may yet arrive under `next_seq`.
-    batch_id: Option<u64>,
+    /// That batch's id.
+    batch_id: u64,
+    /// The running hash, until the producer has stored a batch itself. It is empty at first.
+    replay: Option<String>,
+    pub(crate) is_of_load: bool,
 }
 
 impl Producer {
     /// A producer that starts at batch 1. If the name was used before, the batches that were already stored under it
-    /// are answered as duplicates, so an interrupted load can be repeated from its start.
+    /// are answered as duplicates, so an interrupted run can be repeated from its start. It stores nothing more unless
+    /// they are the same.
     pub fn new(client: Client, name: impl Into<String>) -> Producer {
-        Producer { client, name: name.into(), next_seq: 1, in_doubt: None, batch_id: None }
+        let (name, replay) = (name.into(), Some(String::new()));
+        Producer { client, name, next_seq: 1, in_doubt: None, batch_id: 0, replay, is_of_load: false }
+    }
+
+    /// A producer whose name is never used for other rows, since it is random or a digest of them. So it needs no running
+    /// hash, and its table may be renamed. The cluster still compares its first batch and its recent ones.
+    pub fn of_load(client: Client, name: impl Into<String>) -> Producer {
+        Producer { replay: None, is_of_load: true, ..Producer::new(client, name) }
     }
 
     /// Sends the batch until it is acknowledged or permanently refused, however long the cluster is unavailable.
@@ -155,24 +178,28 @@ impl Producer {
             let refusal = Refusal { code: "in_doubt".into(), message, hint, ..Refusal::default() };
             return Err(Error::Refused { status: 409, refusal });
         }
-        let Producer { client, name, next_seq, in_doubt, batch_id } = self;
+        let Producer { client, name, next_seq, in_doubt, batch_id, replay, is_of_load } = self;
         let was_in_doubt = in_doubt.replace(batch.clone()).is_some();
-        let number = (*next_seq, *batch_id);
-        let attempt = |timeout| client.ingest_as(name, number, batch, timeout);
+        if !was_in_doubt {
+            *batch_id = rand::random_range(1..1 << 63);
+        }
+        let own = if *is_of_load { digest(batch) } else { ("batch", batch_id.to_string()) };
+        let marks = Vec::from_iter([own.clone()].into_iter().chain(replay.clone().map(|hash| ("replay", hash))));
+        let seq = *next_seq;
+        let attempt = |timeout| client.ingest_as(name, seq, &marks, batch, timeout);
         let (mut outcome, was_repeated) = persist(client, batch.body.len(), attempt).await;
         if outcome.as_ref().is_err_and(|error| leaves_doubt(error, was_in_doubt || was_repeated)) {
-            match persist(client, 0, |_| client.ask_if_stored(name, *next_seq, &batch.table)).await.0 {
+            match persist(client, 0, |_| client.ask_if_stored(name, seq, &own, &batch.table)).await.0 {
                 // Only the answer to the batch itself counts its rows.
                 Ok(ack) => outcome = Ok(attempt(ACK_TIMEOUT).await.unwrap_or(ack)),
                 Err(error) if leaves_doubt(&error, true) => return outcome,
-                Err(_) => *batch_id = Some(rand::random_range(1..1 << 63)),
+                Err(_) => {}
             }
         }
         *in_doubt = None;
-        if outcome.is_ok() {
-            (*next_seq, *batch_id) = (*next_seq + 1, None);
-        } else if was_in_doubt || was_repeated {
-            *batch_id = Some(rand::random_range(1..1 << 63));
+        if let Ok(ack) = &outcome {
+            *next_seq += 1;
+            *replay = (ack.duplicate && replay.is_some()).then(|| ack.hash.clone().unwrap_or_default());
         }
         outcome
     }
@@ -196,7 +223,7 @@ impl Producer {
 /// Whether a batch may be stored, after an attempt has failed so.
 pub(crate) fn leaves_doubt(error: &Error, was_in_doubt: bool) -> bool {
     match error.gateway_status() {
-        // A gateway gives these only once it knows that the number is unused.
+        // A gateway gives these only once it knows that the batch is not stored.
         Some(400 | 404 | 409 | 413 | 415) => false,
         // It gives these before it reads the batch.
         Some(401 | 403) => was_in_doubt,

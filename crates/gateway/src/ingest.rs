@@ -15,6 +15,7 @@ use freshet_formats::Format;
 use freshet_limits::supervise;
 use freshet_plan::{Catalog, Relation, Table};
 use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write, WriterId, WrittenKeys};
+use freshet_protocol::replay::{Comparison, Likeness, Proof};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
 use freshet_rows::{Codec, key_hash};
@@ -54,7 +55,8 @@ pub struct Acknowledgement {
     pub rows: u64,
     /// Those of the rows that were behind the table's watermark. For a duplicate it is 0.
     pub late_rows: u64,
-    pub duplicate: bool,
+    /// For a batch with a proof. Unless that is new, nothing was applied, and the epoch is that of the producer's newest batch.
+    pub(crate) comparison: Option<Comparison>,
 }
 
 /// Leave to bring one batch into the gateway.
@@ -75,6 +77,8 @@ pub struct Admission {
     pub(crate) arrived: Option<Epoch>,
     /// As [`Batch::marks`].
     pub(crate) marks: Vec<(Arc<str>, u64)>,
+    /// A batch with a sequence must have one.
+    pub(crate) proof: Option<Proof>,
 }
 
 impl Gateway {
@@ -109,28 +113,27 @@ impl Gateway {
             writer: None,
             arrived,
             marks: Vec::new(),
+            proof: None,
         })
     }
 
-    /// The answer to a numbered batch that was refused before the coordinator saw it.
-    ///
-    /// A refusal tells the producer that the number is still free. But an earlier attempt may have been applied, as before
-    /// the table was altered, and the producer's next batch would then be taken for a duplicate.
-    pub(crate) async fn unless_duplicate(&self, sequence: Sequence, refusal: Error) -> Result<Acknowledgement> {
-        if !matches!(
-            refusal.kind,
-            Kind::Invalid | Kind::Forbidden | Kind::NotFound | Kind::TooLarge | Kind::UnknownFormat
-        ) {
-            return Err(refusal);
-        }
+    /// What is stored under a number, compared with the proof if there is one. `None` if the number is unused.
+    pub(crate) async fn stored_under(
+        &self,
+        sequence: &Sequence,
+        proof: Option<Proof>,
+    ) -> Result<Option<Acknowledgement>> {
         let room = self.uplink.admit(sequence.producer.clone(), 0).await?;
         // No batch can start at 0, so this one is never applied. It is judged after any attempt that is still waiting.
-        let batch = Batch { sequence: Some(Sequence { first: 0, ..sequence }), ..Batch::default() };
-        match self.uplink.ingest(Upload { batch, writes: Vec::new() }, room).await.map_err(unanswered)? {
-            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows: 0, late_rows: 0, duplicate: true }),
-            Verdict::Gap { .. } => Err(refusal),
-            _ => Err(Error::overloaded("the cluster is too far behind for more input")),
-        }
+        let batch = Batch { sequence: Some(Sequence { first: 0, ..sequence.clone() }), proof, ..Batch::default() };
+        let (epoch, comparison) =
+            match self.uplink.ingest(Upload { batch, writes: Vec::new() }, room).await.map_err(unanswered)? {
+                Verdict::Duplicate(epoch) => (epoch, None),
+                Verdict::Compared(epoch, comparison) => (epoch, Some(comparison)),
+                Verdict::Gap { .. } => return Ok(None),
+                _ => return Err(Error::overloaded("the cluster is too far behind for more input")),
+            };
+        Ok(Some(Acknowledgement { epoch, rows: 0, late_rows: 0, comparison }))
     }
 }
 
@@ -177,7 +180,7 @@ impl Admission {
         defaults: Vec<(String, Option<String>)>,
     ) -> Result<(Acknowledgement, Option<String>)> {
         let (gateway, destination, client) = (self.gateway.clone(), self.destination.clone(), self.client.clone());
-        let (arrived, grant, marks) = (self.arrived, self.grant.clone(), self.marks.clone());
+        let (arrived, grant, marks, proof) = (self.arrived, self.grant.clone(), self.marks.clone(), self.proof);
         for _ in 0..REREADS_MAX {
             match self.ingest_once(format, body.clone(), defaults.clone()).await {
                 Err(error) if error.code == TABLE_CHANGED => {}
@@ -186,6 +189,7 @@ impl Admission {
             self = Admission {
                 arrived,
                 marks: marks.clone(),
+                proof,
                 ..gateway.admit(destination.clone(), &grant, &client, body.len()).await?
             };
         }
@@ -224,6 +228,7 @@ impl Admission {
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
         let tried = (id, self.table().1.alterations.version);
         let (read, writer, arrived, marks) = (self.read, self.writer, self.arrived, self.marks);
+        let proof = self.proof;
         let prepare = move || {
             let table = &version.catalog.tables[&id];
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
@@ -241,7 +246,7 @@ impl Admission {
             write.event_times = times.bounds(horizon);
             let keys = vec![WrittenKeys { table: id, keys, is_checked: read.is_some() }];
             let batch =
-                Batch { sequence: destination.sequence, marks, keys, read, writer, arrived, ..Batch::default() };
+                Batch { sequence: destination.sequence, proof, marks, keys, read, writer, arrived, ..Batch::default() };
             Ok((Upload { batch, writes: vec![write] }, times))
         };
         let (upload, times, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {
@@ -266,13 +271,16 @@ impl Admission {
         match verdict.await.map_err(unanswered)? {
             Verdict::Applied(epoch) => {
                 let late_rows = self.gateway.count_late_rows(id, &times, epoch);
-                Ok(Acknowledgement { epoch, rows, late_rows, duplicate: false })
+                Ok(Acknowledgement { epoch, rows, late_rows, comparison: None })
             }
-            Verdict::Duplicate(epoch) => {
-                let late_rows =
-                    self.destination.sequence.as_ref().map_or(0, |it| self.gateway.recount_late_rows(it, &times));
-                Ok(Acknowledgement { epoch, rows, late_rows, duplicate: true })
+            Verdict::Compared(epoch, found) => {
+                let late_rows = match &self.destination.sequence {
+                    Some(it) if found.likeness != Likeness::New => self.gateway.recount_late_rows(it, &times),
+                    _ => self.gateway.count_late_rows(id, &times, epoch),
+                };
+                Ok(Acknowledgement { epoch, rows, late_rows, comparison: Some(found) })
             }
+            Verdict::Duplicate(_) => unreachable!("a numbered batch has a proof"),
             Verdict::Gap { expected } => {
                 let message = format!("the batch skips ahead: the producer's next seq is {expected}");
                 Err(Error::new(Kind::OutOfSequence { expected }, "out_of_sequence", message))

@@ -21,7 +21,7 @@ use freshet_protocol::work::Page;
 use freshet_store::Identity;
 
 use crate::ImportError;
-use crate::tree::Tree;
+use crate::tree::{EMPTY_MAP, Tree};
 
 type Result<T> = std::result::Result<T, ImportError>;
 
@@ -59,6 +59,8 @@ fn cast_json_in_policies(catalog: &mut Catalog) {
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     let mut tree = Tree::of(old);
     tree.edit("TeamRules", |rules| rules.add("for_events", freshet_protocol::ViewSet::default()))?;
+    // A producer's running hash begins with its next batch. A replay of earlier ones can't be proven, and is refused.
+    tree.edit("Ledger", |ledger| ledger.add("hashes", EMPTY_MAP))?;
     let mut ledger: Ledger = tree.into_type()?;
     // An earlier release may have sent other rows for an epoch, or spelled their keys otherwise.
     if let Some(newest) = ledger.recent.back() {

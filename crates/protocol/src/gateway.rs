@@ -83,6 +83,8 @@ pub type Ticket = u64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub sequence: Option<Sequence>,
+    /// With one, the verdict is [`Verdict::Compared`] in place of `Applied` or `Duplicate`. The sequence is then one number.
+    pub proof: Option<crate::replay::Proof>,
     /// In the order in which they apply. A producer's batch has one. A transaction's may have many, to several tables, or none.
     pub writes: Vec<Write>,
     /// Other producers whose positions are set if the batch applies, whatever they were. A source records in them what
@@ -389,6 +391,15 @@ pub enum Verdict {
     Stopped(TableId),
     /// Its producer is new, and belongs to a token that has all the producers that it may.
     TooManyProducers,
+    /// For a batch with a proof, with the epoch of the producer's newest batch.
+    Compared(Epoch, crate::replay::Comparison),
+}
+
+impl Verdict {
+    pub fn is_applied(self) -> bool {
+        use crate::replay::{Comparison, Likeness};
+        matches!(self, Verdict::Applied(_) | Verdict::Compared(_, Comparison { likeness: Likeness::New, .. }))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

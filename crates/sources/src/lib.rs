@@ -184,6 +184,7 @@ impl Context {
             Verdict::Unknown => Err(Error::unavailable("a table has been dropped or changed")),
             Verdict::Stopped(_) => Err(Error::table_stopped("a table that it feeds is stopped")),
             Verdict::Conflict => Err(Error::unavailable("others keep writing the rows whose values its records keep")),
+            Verdict::Compared(..) => unreachable!("a source's batch has no proof"),
             Verdict::Overloaded | Verdict::TooManyProducers => Err(Error::overloaded("the cluster is too far behind")),
         }
     }

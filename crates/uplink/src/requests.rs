@@ -95,7 +95,7 @@ impl Requests {
     }
 
     pub fn settle(&mut self, ticket: Ticket, verdict: Verdict) {
-        let is_certain = |sent: &Sent| !sent.is_repeat || matches!(verdict, Verdict::Applied(_));
+        let is_certain = |sent: &Sent| !sent.is_repeat || verdict.is_applied();
         if let Some(sent) = self.sent.remove(&ticket).filter(is_certain) {
             sent.waiter.tell(Ok(verdict));
         }

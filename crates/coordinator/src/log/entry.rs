@@ -132,6 +132,8 @@ pub struct Seal {
     pub work: Arc<Work>,
     /// Of the batches that it applies.
     pub sequences: Vec<Sequence>,
+    /// Of those that have a proof, in their order.
+    pub hashes: Vec<freshet_protocol::replay::HashedBatch>,
     /// Its newest event time in each table with a watermark, but at most its own time.
     pub newest: Vec<(TableId, Timestamp)>,
     /// The tables that got a write whose times were all in the future.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{LateBatch, Sealed, TableRules, TeamRules};
+use freshet_protocol::replay::{HashedBatch, Hashes};
 use freshet_protocol::status::{Coverage, Diversion};
 use freshet_protocol::work::{BuildStep, Operation, Work};
 use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, TeamId, Term, Timestamp};
@@ -48,6 +49,8 @@ pub struct Ledger {
     pub tables: BTreeMap<TableId, Table>,
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
+    /// Of the producers whose batches have proofs.
+    pub hashes: BTreeMap<Arc<str>, Hashes>,
     pub numbering: Numbering,
     /// The latest time from which at least as many microseconds had passed at each epoch as its public number says.
     /// That is about the time of the first epoch, unless the cluster was restored or a clock was wrong.
@@ -270,6 +273,7 @@ impl Ledger {
         let Seal {
             work,
             sequences,
+            hashes,
             newest,
             ahead,
             late,
@@ -327,6 +331,9 @@ impl Ledger {
             self.tables.entry(table).and_modify(|table| table.last_write = last);
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
+        for HashedBatch { producer, seq, hash } in hashes {
+            self.hashes.entry(producer.clone()).or_insert_with(|| Hashes::after_unhashed(0)).push(*seq, *hash);
+        }
         let builds_before = std::mem::take(&mut self.builds);
         for (team, (step, build)) in builds {
             if build.is_reduced && builds_before.get(team).is_some_and(|before| !before.is_reduced) {

@@ -101,6 +101,7 @@ impl Writer {
             late_batches: Vec::new(),
             work,
             sequences,
+            hashes: Vec::new(),
             newest,
             ahead: Vec::new(),
             written: Vec::new(),

@@ -13,6 +13,7 @@ mod names;
 mod pacing;
 mod rations;
 mod refusals;
+mod replays;
 mod rounds;
 mod row_cost;
 
@@ -23,6 +24,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::{
     Batch, BuildChange, CatalogChange, Keys, LateBatch, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
 };
+use freshet_protocol::replay::Likeness;
 use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{CatalogRef, Epoch, Leap, ObjectKey, Peer, TableId, TeamId, Timestamp};
 use tokio::time::Instant;
@@ -41,6 +43,7 @@ pub use pacing::{Activity, Pacing};
 pub use rations::Laggard;
 use rations::Rations;
 use refusals::Refusals;
+use replays::Replays;
 
 use crate::Config;
 use crate::log::{Ledger, Seal};
@@ -121,6 +124,7 @@ struct Intake {
     rows: u64,
     bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
+    replays: Replays,
     newest: BTreeMap<TableId, Timestamp>,
     ahead: std::collections::BTreeSet<TableId>,
     late: BTreeMap<TableId, u64>,
@@ -372,6 +376,7 @@ impl Sealer {
             resuming,
             work: Arc::new(work),
             sequences: intake.sequences.into_values().chain(self.caught_up.due(ledger)).collect(),
+            hashes: intake.replays.applied,
             // A sender whose clock is ahead thus makes no row late that one with a right clock would not.
             ahead: intake.ahead.into_iter().collect(),
             newest: intake.newest.into_iter().map(|(table, newest)| (table, newest.min(time))).collect(),
@@ -512,8 +517,14 @@ impl Sealer {
             if let Some(producer) = producer.clone().filter(|_| first == 0) {
                 self.refusals.record(producer, epoch);
             }
+            let is_gap = matches!(misplaced, Some(Verdict::Gap { .. }));
+            let comparison = if is_gap { None } else { intake.replays.compare(&batch, ledger) };
             let verdict = match misplaced {
+                Some(Verdict::Duplicate(newest)) if let Some(found) = comparison => Verdict::Compared(newest, found),
                 Some(verdict) => verdict,
+                None if let Some(found) = comparison.filter(|found| found.likeness != Likeness::New) => {
+                    Verdict::Compared(epoch, found)
+                }
                 None if !exists => Verdict::Unknown,
                 None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
@@ -537,8 +548,12 @@ impl Sealer {
                     self.writes.record(&batch, epoch);
                     table_rooms.fill(&batch);
                     self.rations.charge(&batch);
+                    if let Some((sequence, found)) = batch.sequence.as_ref().zip(comparison) {
+                        intake.replays.apply(sequence, found, ledger);
+                    }
                     intake.push(batch, ledger);
-                    self.verdicts.push((asker, Verdict::Applied(epoch)));
+                    let verdict = comparison.map_or(Verdict::Applied(epoch), |found| Verdict::Compared(epoch, found));
+                    self.verdicts.push((asker, verdict));
                     continue;
                 }
             };

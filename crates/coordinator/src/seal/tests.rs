@@ -362,6 +362,29 @@ fn slow_update_holds_up_producers() {
 }
 
 #[test]
+fn batches_are_compared_within_their_epoch_and_under_a_new_leader() {
+    use freshet_protocol::replay::Proof;
+    let mut bench = Bench::new();
+    let send = |bench: &mut Bench, batches: &[(u64, u64, Option<u64>)]| {
+        for &(seq, digest, after) in batches {
+            let sequence = Some(Sequence { producer: "p".into(), first: seq, last: seq });
+            let batch = Batch { sequence, proof: Some(Proof { digest, after }), ..Batch::default() };
+            bench.sealer.offer(bench.now, (GATEWAY, 0), batch);
+        }
+        bench.seal(Timestamp(0));
+        Vec::from_iter(bench.sealer.verdicts.drain(..).map(|(_, verdict)| match verdict {
+            Verdict::Compared(_, found) => found.likeness,
+            other => panic!("{other:?}"),
+        }))
+    };
+    let found = send(&mut bench, &[(1, 10, None), (2, 20, None), (1, 10, None), (2, 21, None), (3, 30, Some(7))]);
+    assert_eq!(found, [Likeness::New, Likeness::New, Likeness::Same, Likeness::Other, Likeness::Other]);
+    bench.sealer = Bench::new().sealer;
+    let found = send(&mut bench, &[(1, 11, None), (2, 20, None), (3, 30, None)]);
+    assert_eq!(found, [Likeness::Other, Likeness::Same, Likeness::New]);
+}
+
+#[test]
 fn producer_names_fill_coordinator() {
     let mut bench = Bench::new();
     let name = |token: &str, number: u32| format!("token:{token}/{number}{}", "x".repeat(1 << 20));

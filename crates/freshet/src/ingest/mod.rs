@@ -133,7 +133,7 @@ pub async fn run(flags: Flags) -> Result<()> {
 }
 
 fn unnamed(client: &Client) -> Producer {
-    Producer::new(client.clone(), format!("ingest-{:016x}", rand::random::<u64>()))
+    Producer::of_load(client.clone(), format!("ingest-{:016x}", rand::random::<u64>()))
 }
 
 /// One run of the command.
@@ -229,7 +229,9 @@ impl Load<'_> {
     /// Returns whether it had room for all unsent batches.
     fn fill_pipeline(&mut self) -> bool {
         let format = if self.format == Format::Parquet { Format::Arrow } else { self.format };
+        // No new batch is sent until the cluster has found the stored ones to be cut as they are now.
         while !self.pipeline.is_full()
+            && (self.stored_batches == 0 || (self.pipeline.batches_under_way() as u64) < self.stored_batches)
             && let Some(body) = self.unsent.pop_front()
         {
             let batch = Batch::new(&self.flags.table, format, body);

@@ -178,7 +178,7 @@ impl<'a> Named<'a> {
     }
 
     fn producer(&self, named_after: &str) -> Producer {
-        Producer::new(self.client.clone(), format!("load-{:032x}", xxh3_128(named_after.as_bytes())))
+        Producer::of_load(self.client.clone(), format!("load-{:032x}", xxh3_128(named_after.as_bytes())))
     }
 
     async fn position(&self, named_after: &str) -> Result<u64> {

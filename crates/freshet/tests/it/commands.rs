@@ -276,7 +276,7 @@ async fn named_load_does_not_resume_after_upgrade() {
     // Format 3 gives this load these producers. They stand where they do once the first file is stored.
     for (name, position) in [("load-61c8fc3262c657c4bd8590251ca242f5", 1), ("load-8e01d40541a7696cf59777de2afa58a6", 2)]
     {
-        let mut producer = Producer::new(client.clone(), name.to_owned());
+        let mut producer = Producer::of_load(client.clone(), name.to_owned());
         for _ in 0..position {
             producer.send(&Batch::new("prod.t", Format::Ndjson, "")).await.unwrap();
         }

@@ -331,6 +331,69 @@ for (const id of [1, 2, 4]) await sends(second, id, id < 4);"#;
     run_in_both(python, typescript).await;
 }
 
+/// The batches are alike, so that only the running hash can show that a replay has one more of them than the first run.
+#[tokio::test]
+async fn a_long_replay_proves_itself_or_stores_nothing() {
+    let python = r#"
+client = freshet.Client([gateway])
+client.sql("CREATE TABLE py (id INT)")
+def run(producer, ids):
+    codes = set()
+    for id in ids:
+        try:
+            producer.send("py", [{"id": id}])
+        except freshet.Error as error:
+            codes.add(error.status if id == "bad" else error.code)
+    return codes
+def count():
+    return len(client.sql("TABLE py", client.producer().send("py", [])["epoch"]))
+first, start, rest = client.producer("py"), [1, 1, "bad", 1], [1] * 70
+assert run(first, start) == {400}
+saved = first.seq, first.hash
+assert not run(first, rest)
+assert run(client.producer("py"), [1, 1, 2, 1, *rest, 3]) == {"seq_taken"} and count() == 73
+assert run(client.producer("py", saved[0]), [*rest[:2], 3]) == {"replay_unproven"} and count() == 73
+assert run(client.producer("py"), [*start, *rest, 3]) == {400} and count() == 74
+assert not run(client.producer("py", *saved), [*rest, 3, 4]) and count() == 75
+assert [client.producer("py2").send("py", [{"id": id}], digest="a")["duplicate"] for id in (5, 6)] == [False, True]"#;
+    let typescript = r#"
+const client = new freshet.Client([gateway]);
+await client.sql("CREATE TABLE ts (id INT)");
+const run = async (producer, ids, expected, rows) => {
+  const codes = new Set();
+  for (const id of ids) await producer.send("ts", [{ id }]).catch((error) => codes.add(id === "bad" ? error.status : error.code));
+  const { epoch } = await client.producer().send("ts", []);
+  assert.deepEqual([[...codes], (await client.sql("TABLE ts", epoch)).length], [expected, rows]);
+};
+const [first, start, rest] = [client.producer("ts"), [1, 1, "bad", 1], Array(70).fill(1)];
+await run(first, start, [400], 3);
+const saved = [first.seq, first.hash];
+await run(first, rest, [], 73);
+await run(client.producer("ts"), [1, 1, 2, 1, ...rest, 3], ["seq_taken"], 73);
+await run(client.producer("ts", saved[0]), [1, 1, 3], ["replay_unproven"], 73);
+await run(client.producer("ts"), [...start, ...rest, 3], [400], 74);
+await run(client.producer("ts", ...saved), [...rest, 3, 4], [], 75);
+for (const id of [5, 6]) assert.equal((await client.producer("ts2").send("ts", [{ id }], { digest: "a" })).duplicate, id === 6);"#;
+    run_in_both(python, typescript).await;
+}
+
+#[tokio::test]
+async fn the_rust_producer_proves_its_replay() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql("CREATE TABLE t (id INT)").await.unwrap();
+    let run = async |second: usize, batches: usize| {
+        let mut producer = Producer::new(cluster.client(), "p");
+        for at in 0..batches {
+            producer.send(&Batch::new("t", Format::Csv, format!("id\n{}", if at == 1 { second } else { 1 }))).await?;
+        }
+        Ok::<_, Error>(())
+    };
+    run(1, 70).await.unwrap();
+    assert!(matches!(run(2, 72).await, Err(Error::Refused { refusal, .. }) if refusal.code == "seq_taken"));
+    run(1, 71).await.unwrap();
+    until_rows(&cluster, "SELECT count(*), max(id) FROM t", json!([[71, 1]])).await;
+}
+
 #[tokio::test]
 async fn python_client_cannot_send_nan() {
     let python = r#"

@@ -7,6 +7,7 @@ mod catalog;
 mod connection;
 mod console;
 mod head_limit;
+mod numbered;
 mod operations;
 mod origins;
 mod parameters;

@@ -19,7 +19,7 @@ use crate::{Error, Result};
 /// The parameters of each route that takes any. A name that ends in a dot is a prefix.
 const KNOWN: &[(&str, &[&str])] = &[
     ("/v1/sql", &["min_epoch", "params", "request"]),
-    ("/v1/tables/{table}/rows", &["producer", "seq", "batch", "op", "default.", "null."]),
+    ("/v1/tables/{table}/rows", &["producer", "seq", "batch", "replay", "digest", "op", "default.", "null."]),
     ("/v1/subscribe", &["views", "after", "snapshot", "every_ms", "timezone", "filter.", "query.", "params."]),
     ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "timezone", "filter.", "query.", "params."]),
     ("/v1/placement", &["pool"]),

@@ -1,7 +1,6 @@
 //! `POST /v1/tables/{table}/rows`.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
@@ -11,10 +10,12 @@ use axum::http::header::CONTENT_TYPE;
 use axum::{Extension, Json};
 use freshet_formats::Format;
 use freshet_protocol::gateway::Sequence;
+use freshet_protocol::replay::Proof;
 use freshet_protocol::work::Operation;
 
 use super::arrival::Arrival;
 use super::body::Upload;
+use super::numbered::{Numbered, Standing};
 use super::{Parameters, invalid};
 use crate::{Acknowledgement, Destination, Error, Gateway, Grant, Kind, Result, sources};
 
@@ -31,52 +32,79 @@ pub(super) async fn ingest(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Receipt>> {
-    let upload = Upload::new(&headers, body, BATCH_BYTES_MAX);
+    let mut unread = Some(Upload::new(&headers, body, BATCH_BYTES_MAX));
     if table.as_ref().is_ok_and(|table| grant.may_ingest(&table.0).is_err()) {
         // The right may just have been granted, through another gateway.
         gateway.delivery.catalogs().confirmed().await.ok();
     }
-    let destination = table.map_err(Error::from).and_then(|table| {
-        let mut destination = destination(table.0, &parameters)?;
-        grant.scope(&mut destination).map(|()| destination)
-    });
-    let sequence = destination.as_ref().ok().and_then(|destination| destination.sequence.clone());
-    let batch_mark = sequence.as_ref().map(mark_of_batch_id).zip(parameters.number("batch").ok().flatten());
-    let mut warning = None;
+    let (mut numbered, mut proof) = (None, None);
     let receive = async {
-        let upload = upload?;
-        let length = upload.length;
-        let admit = async {
-            let (destination, format) = (destination?, format(&headers)?);
-            Ok((gateway.admit(destination, &grant, &grant.qualify(&client.to_string()), length).await?, format))
-        };
-        match admit.await {
-            Ok((mut admission, format)) => {
-                admission.arrived = gateway.uplink.cluster().sealed_epoch_at(arrival).or(admission.arrived);
-                admission.marks.extend(batch_mark.clone());
-                let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
-                let (acknowledgement, noted) = admission.ingest(format, body, defaults(&parameters)?).await?;
-                warning = noted;
-                Ok(acknowledgement)
-            }
-            Err(error) => {
-                upload.discard().await;
-                Err(error)
+        let mut destination = destination(table?.0, &parameters)?;
+        grant.scope(&mut destination)?;
+        let defaults = defaults(&parameters)?;
+        numbered = Numbered::new(&destination, &defaults, &parameters)?;
+        let length = unread.iter().flatten().map(|upload| upload.length).sum();
+        unread.take_if(|upload| upload.is_err()).transpose()?;
+        let format = format(&headers)?;
+        let mut admission = gateway.admit(destination, &grant, &grant.qualify(&client.to_string()), length).await?;
+        admission.arrived = gateway.uplink.cluster().sealed_epoch_at(arrival).or(admission.arrived);
+        admission.marks.extend(numbered.as_ref().and_then(Numbered::mark));
+        let body =
+            unread.take().expect("it is read once")?.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
+        proof = numbered.as_ref().map(|numbered| numbered.proof(&body));
+        admission.proof = proof;
+        admission.ingest(format, body, defaults).await
+    };
+    let outcome = match (receive.await, &numbered) {
+        (Ok((acknowledgement, warning)), _) => Ok((acknowledgement, warning, None)),
+        (Err(refusal), Some(numbered)) if is_final(&refusal) => {
+            match stored_before(&gateway, &grant, numbered, proof, &mut unread).await {
+                Ok(Some(stored)) => Ok((stored, None, Some(refusal))),
+                Ok(None) => Err(refusal),
+                Err(error) => Err(error),
             }
         }
+        (Err(error), _) => Err(error),
     };
-    let Acknowledgement { epoch, rows, late_rows, duplicate } = match (receive.await, sequence) {
-        (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await?,
-        (outcome, _) => outcome?,
-    };
-    if duplicate
-        && let Some((mark, id)) = batch_mark
-        && gateway.position(&mark).await? != id
-    {
-        return Err(Error::new(Kind::Conflict, "seq_taken", "another batch of this producer has taken its `seq`")
-            .hint("Give each process a producer of its own, and send a batch only once the last is acknowledged."));
+    if let Some(Ok(upload)) = unread {
+        upload.discard().await;
     }
-    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, late_rows, duplicate, warning }))
+    let (Acknowledgement { epoch, rows, late_rows, comparison }, warning, refusal) = outcome?;
+    let standing = match numbered {
+        Some(numbered) => numbered.judge(&gateway, comparison.expect("it had a proof"), refusal).await?,
+        None => Standing::default(),
+    };
+    Ok(Json(Receipt { epoch: gateway.uplink.public(epoch), rows, late_rows, standing, warning }))
+}
+
+/// Whether the error tells a producer that its batch is not stored, and will not be.
+fn is_final(error: &Error) -> bool {
+    matches!(error.kind, Kind::Invalid | Kind::Forbidden | Kind::NotFound | Kind::TooLarge | Kind::UnknownFormat)
+}
+
+/// Compares a refused batch with the one that has its number, if one has. Only then is a body read that is still `unread`.
+async fn stored_before(
+    gateway: &Gateway,
+    grant: &Grant,
+    numbered: &Numbered,
+    proof: Option<Proof>,
+    unread: &mut Option<Result<Upload>>,
+) -> Result<Option<Acknowledgement>> {
+    let stored = gateway.stored_under(&numbered.sequence, proof).await?;
+    if stored.is_none() || proof.is_some() {
+        return Ok(stored);
+    }
+    // A body that can't be had was never stored, so any proof will do that no stored one has.
+    let mut proof = numbered.proof(&gateway.uplink.store().nonce().to_le_bytes());
+    if let Some(Ok(upload)) = unread.take() {
+        let mut room = gateway.uplink.admit(numbered.sequence.producer.clone(), upload.length).await?;
+        match upload.read(gateway, grant, |bytes| Ok(room.grow_to(bytes)?)).await {
+            Ok(body) => proof = numbered.proof(&body),
+            Err(error) if is_final(&error) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    gateway.stored_under(&numbered.sequence, Some(proof)).await
 }
 
 fn is_zero(count: &u64) -> bool {
@@ -90,7 +118,8 @@ pub(super) struct Receipt {
     rows: u64,
     #[serde(skip_serializing_if = "is_zero")]
     late_rows: u64,
-    duplicate: bool,
+    #[serde(flatten)]
+    standing: Standing,
     #[serde(skip_serializing_if = "Option::is_none")]
     warning: Option<String>,
 }
@@ -112,15 +141,7 @@ fn destination(table: String, parameters: &Parameters) -> Result<Destination> {
         (Some(producer), Some(seq @ 1..)) => Some(Sequence { producer: producer.into(), first: seq, last: seq }),
         _ => return Err(invalid("`producer` and `seq` go together, and `seq` counts from 1")),
     };
-    if parameters.number("batch")?.is_some_and(|id| id == 0 || sequence.is_none()) {
-        return Err(invalid("`batch` is a number above 0, and needs `producer` and `seq`"));
-    }
     Ok(Destination { table, operation, sequence })
-}
-
-/// The mark in which the log keeps the id of a producer's newest batch.
-fn mark_of_batch_id(sequence: &Sequence) -> Arc<str> {
-    format!("{}batch:{}", sources::PRODUCER_PREFIX, sequence.producer).into()
 }
 
 /// What columns get in the rows that have no field for them. `None` is NULL.

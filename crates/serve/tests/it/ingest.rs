@@ -18,7 +18,7 @@ async fn a_batch_applies_once_and_in_sequence_whichever_gateway_takes_it() {
     };
     let (_, first) = send(1, "seq=1", "{\"id\":1,\"n\":1}\n{\"id\":2}\n{\"id\":1,\"n\":2}").await;
     assert_eq!((&first["rows"], &first["duplicate"]), (&json!(3), &json!(false)));
-    let (_, again) = send(0, "seq=1", r#"{"id":9}"#).await;
+    let (_, again) = send(0, "seq=1", "{\"id\":1,\"n\":1}\n{\"id\":2}\n{\"id\":1,\"n\":2}").await;
     assert_eq!((&again["epoch"], &again["duplicate"]), (&first["epoch"], &json!(true)));
     let (status, gap) = send(0, "seq=3", r#"{"id":9}"#).await;
     assert_eq!((status, &gap["error"]["expected_seq"]), (409, &json!(2)));
@@ -27,6 +27,53 @@ async fn a_batch_applies_once_and_in_sequence_whichever_gateway_takes_it() {
     assert_eq!(send(1, "seq=2", "").await.1["rows"], 0);
     let (_, last) = send(0, "seq=3&op=delete", r#"{"id":2}"#).await;
     assert_eq!(cluster.select("SELECT * FROM t", last["epoch"].as_u64().unwrap()).await, json!([[1, 2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_used_number_is_a_duplicate_only_for_the_batch_that_has_it() {
+    let cluster = Cluster::start(&format!("{TABLE}; CREATE TABLE u (id INT)")).await;
+    let send = async |path: &str, id: &str| {
+        let (_, reply) =
+            cluster.post(1, &format!("/v1/tables/{path}&producer=p"), NDJSON, format!(r#"{{"id":{id}}}"#)).await;
+        let word = ["unverified", "duplicate"].into_iter().find(|word| reply[word] == true).unwrap_or("new");
+        reply["error"]["code"].as_str().unwrap_or(word).to_owned()
+    };
+    for seq in 1..=66 {
+        assert_eq!(send(&format!("t/rows?seq={seq}&batch={seq}"), &seq.to_string()).await, "new");
+    }
+    for (path, id, expected) in [
+        ("t/rows?seq=1", "1", "duplicate"),
+        ("t/rows?seq=1", "0", "seq_taken"),
+        ("t/rows?seq=2", "2", "unverified"),
+        ("t/rows?seq=2&batch=7", "2", "seq_taken"),
+        ("t/rows?seq=3", "3", "duplicate"),
+        ("t/rows?seq=3", "0", "seq_taken"),
+        ("u/rows?seq=3", "3", "seq_taken"),
+        ("t/rows?seq=3&op=delete", "3", "seq_taken"),
+        ("t/rows?seq=3&default.n=1", "3", "seq_taken"),
+        ("none/rows?seq=3", "3", "undefined_table"),
+        ("t/rows?seq=66&batch=66", "0", "duplicate"),
+        ("t/rows?seq=66&batch=7", "66", "seq_taken"),
+        ("t/rows?seq=66&batch=7&replay=", "66", "duplicate"),
+        ("t/rows?seq=67&replay=abc", "67", "seq_taken"),
+        ("t/rows?seq=67&digest=lines+1-9", "67", "new"),
+        ("u/rows?seq=67&digest=lines+1-9", "0", "duplicate"),
+        ("t/rows?seq=67&digest=lines+1-8", "67", "seq_taken"),
+        ("t/rows?seq=3&replay=", "3", "replay_unproven"),
+    ] {
+        assert_eq!(send(path, id).await, expected, "{path} with {id}");
+    }
+
+    // A retry may be compressed otherwise, and is compared even if its table is gone.
+    cluster.sql("DROP TABLE t").await;
+    let mut body = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    body.write_all(br#"{"id":66}"#).unwrap();
+    let request =
+        cluster.http.post(cluster.url(0, "/v1/tables/t/rows?producer=p&seq=66")).header("content-type", NDJSON);
+    assert_eq!(
+        answer(request.header("content-encoding", "gzip").body(body.finish().unwrap())).await.1["duplicate"],
+        true
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -75,6 +75,7 @@ async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice)
             Some(Verdict::Gap { expected }) => assert!(expected > acknowledged, "an acknowledgement was forgotten"),
             Some(Verdict::Conflict) => panic!("a batch can't conflict"),
             Some(Verdict::Unknown | Verdict::Overloaded | Verdict::Stopped(_) | Verdict::TooManyProducers) | None => {}
+            Some(Verdict::Compared(..)) => unreachable!("the batch has no proof"),
         }
         sleep(dice.millis(10..=300)).await;
     }
