@@ -1096,3 +1096,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5082](5082-a-stuck-gateway-kept-its-sink.md) A stuck gateway kept its sink
 - [5100](5100-faults-of-whole-machines-that-last.md) Faults of whole machines that last
 - [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
+- [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value

@@ -73,6 +73,18 @@ def many_refused_updates_are_forgotten():
         return row == [9, "old", "2.0"], f"the row is {row}"
 
 
+def keeps_outdated_value(table):
+    """After a new snapshot and the user's word, values must be kept again, until the next record that names no row."""
+    if (rows := table.send([(1, UNAVAILABLE, "2")])) == [[1, "old", "2.0"]]:
+        return True, f"the table has {rows}"
+    table.send([(1, "new", "2")])
+    table.cluster.run(f"ALTER TABLE {table.name} SET (kafka_trust_rows = 'true')")
+    assert until(lambda: table.send([(1, "new", "2"), (1, UNAVAILABLE, "3")]) == [[1, "new", "3.0"]], 60)
+    table.send([(1, "newer", None)], has_keys=False)
+    rows = table.send([(1, UNAVAILABLE, "4")])
+    return rows == [[1, "new", "4.0"]], f"the table has {rows}"
+
+
 @bug
 def record_of_no_row_leaves_outdated_value():
     """A change whose key and value are both unreadable can't be told from a stray record, so its row keeps the old large value."""
@@ -80,20 +92,22 @@ def record_of_no_row_leaves_outdated_value():
         table = Changes(broker, c, "t", "debezium")
         table.send([(1, "old", "1")])
         table.send([(1, "new", None)], has_keys=False)
-        rows = table.send([(1, UNAVAILABLE, "2")])
-        return rows == [[1, "old", "2.0"]], f"the table has {rows}"
+        c.restart()
+        assert c.settles(60)
+        return keeps_outdated_value(table)
 
 
 @bug
 def refusal_before_upgrade_leaves_outdated_value():
     """Format 3 did not note which rows had missed a record, so those keep their old large values."""
     with Broker() as broker, old_cluster() as (c, upgrade):
-        table = Changes(broker, c, "t", "debezium")
+        table, sound = (Changes(broker, c, name, "debezium") for name in ("t", "sound"))
+        sound.send([(1, "old", "1")])
         table.send([(1, "old", "1")])
         table.send([(1, "new", MISFIT)])
         upgrade()
-        rows = table.send([(1, UNAVAILABLE, "2")])
-        return rows == [[1, "old", "2.0"]], f"the table has {rows}"
+        assert sound.send([(1, UNAVAILABLE, "2")]) == [[1, "old", "2.0"]]
+        return keeps_outdated_value(table)
 
 
 @bug

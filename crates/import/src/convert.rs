@@ -32,6 +32,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 /// Gives a catalog the fields of the live types. Every catalog that the ledger refers to gets this.
 pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
+    tree.edit("KafkaSource", |source| source.add("trusted", 0u32))?;
     tree.edit("Table", |table| table.add("replaces_rows", false))?;
     let mut catalog: Catalog = tree.into_type()?;
     // Until format 5, an `INSERT` replaced the row of its key, and the tables' writers rely on that.

@@ -17,6 +17,7 @@ mod earlier;
 mod finite_times;
 mod from_format_2;
 mod from_format_3;
+mod missed;
 mod outdated;
 mod read;
 mod repeats;

@@ -63,6 +63,7 @@ async fn rewrite_from<L: OldLedger>(
     let mut ledger = convert::ledger(&old)?;
     on_deep_stack(|| doubts::settle(&mut newest, (&old, &ledger), accepted))?;
     let marks = old.producers;
+    crate::missed::note_missed_records(&mut ledger, &newest);
     if purpose == Purpose::Restore {
         ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
     }

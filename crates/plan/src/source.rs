@@ -192,6 +192,8 @@ pub struct KafkaSource {
     /// For Debezium's records, the position of a `bigint` column without a name. Each row records in it how its key is
     /// spelled in the source, so that two rows there can't become one here.
     pub spelling: Option<usize>,
+    /// How often its user has declared that no row has missed a change, apart from those that are known to have.
+    pub trusted: u32,
     /// The dead-letter table, for records that can't be decoded as rows. See [`KafkaSource::errors_table`].
     pub errors: TableId,
 }

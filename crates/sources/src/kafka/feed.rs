@@ -44,8 +44,8 @@ const SOURCE_TRUNCATED: &str = "truncated";
 /// The producer whose position stores the [`KeyEvidence`].
 const KEYS: &str = "keys";
 /// The producers whose positions store what is [`Missed`]: the table that it holds for, as [`SOURCE_TRUNCATED`] has it, the
-/// number of its entries, and the columns that are missed everywhere.
-const MISSED: [&str; 3] = ["missed:table", "missed:entries", "missed:everywhere"];
+/// number of its entries, the columns that are missed everywhere, and the [`KafkaSource::trusted`] for which they are.
+const MISSED: [&str; 4] = ["missed:table", "missed:entries", "missed:everywhere", "missed:trusted"];
 const MARKS_AT_ONCE: usize = 256;
 /// The producers whose positions store an [`Absence`].
 const ABSENCE: [&str; 2] = ["complete", "doubt"];
@@ -180,7 +180,17 @@ impl Feed {
         };
         let count = self.patient_mark(MISSED[1]).await as usize;
         let entries = stream::iter(0..count).map(entry).buffered(MARKS_AT_ONCE).collect().await;
-        Missed::new(entries, self.patient_mark(MISSED[2]).await)
+        let everywhere = match self.patient_mark(MISSED[2]).await {
+            _ if self.patient_mark(MISSED[3]).await != self.trusted_mark() => 0,
+            // The greatest mark is read as one less.
+            columns if columns == u64::MAX - 1 => u64::MAX,
+            columns => columns,
+        };
+        Missed::new(entries, everywhere)
+    }
+
+    fn trusted_mark(&self) -> u64 {
+        self.topic.source.trusted.into()
     }
 
     /// The cluster's time, in milliseconds since 1970.
@@ -316,7 +326,8 @@ impl Feed {
     /// Has a batch record how it changes what the table has missed.
     pub fn note_missed(&self, upload: &mut Upload, before: &Missed, after: &Missed) {
         let marks = &mut upload.batch.marks;
-        let [old, new] = [before, after].map(|it| [self.table_mark(), it.entries().len() as u64, it.everywhere]);
+        let [old, new] = [before, after]
+            .map(|it| [self.table_mark(), it.entries().len() as u64, it.everywhere, self.trusted_mark()]);
         if old != new {
             marks.extend(MISSED.map(|name| self.producer(name)).into_iter().zip(new));
         }

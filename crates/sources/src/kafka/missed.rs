@@ -15,7 +15,8 @@ const ROWS_MAX: usize = 4096;
 pub(super) struct Missed {
     /// Digests of rows' keys, each with the columns that may be outdated. An entry without any is free.
     entries: Vec<[u64; 2]>,
-    /// The columns that may be outdated in any row, since one found no entry.
+    /// The columns that may be outdated in any row, since a record found no entry, or did not tell its row. Only the user
+    /// can say that they are up to date again.
     pub everywhere: u64,
     places: HashMap<u64, usize>,
     free: Vec<usize>,

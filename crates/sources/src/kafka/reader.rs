@@ -378,8 +378,13 @@ impl Reader {
         };
         let refused = keys.iter().filter(|write| write.is_refused).count();
         let is_crowded = self.feed.topic.source.spelling.is_some() && self.missed.is_crowded_by(refused);
-        let needs_row =
-            |it: &&KeyWrite| if it.is_refused { is_crowded } else { self.has_unusual_keys || it.kept() != 0 };
+        let needs_row = |it: &&KeyWrite| {
+            if it.is_refused {
+                is_crowded && it.key != stored::ANY_ROW
+            } else {
+                self.has_unusual_keys || it.kept() != 0
+            }
+        };
         let mut rows = Stored::from_iter(keys.iter().filter(needs_row).map(|write| (write.key.clone(), (None, 0))));
         let (mut read_at, mut missed) = (None, self.missed.clone());
         if !rows.is_empty() {

@@ -170,7 +170,7 @@ fn first_chunk<'a>(
         let before = before.filter(|it| it.value.is_some() && it.key == record.key && it.offset + 1 == record.offset);
         !before.is_some_and(|before| matches!(translator.line(before), Ok((Operation::Delete, _)) | Err(_)))
     });
-    for (record, _) in refused.iter().filter(|_| table.key.is_some()) {
+    for (record, _) in refused.iter().filter(|(_, why)| table.key.is_some() && why != TRUNCATED) {
         keys.extend(translator.refused_write(record, partition));
     }
     let has_untold_key = refused.iter().any(|(_, why)| why.ends_with(UNTOLD));

@@ -31,8 +31,11 @@ const NO_VALUE: &str = "a large value is unavailable, and the table does not hav
     connector take a new snapshot, or set the source table's REPLICA IDENTITY to FULL";
 const OUTDATED: &str = "a large value is unavailable, and an earlier record that may have changed it was refused; have the \
     connector take a new snapshot of the row, or set the source table's REPLICA IDENTITY to FULL";
-const ALL_OUTDATED: &str = "a large value is unavailable, and too many rows have had records refused to tell whether one \
-    changed it; TRUNCATE the table and have the connector take a new snapshot, or set the source table's REPLICA IDENTITY to FULL";
+const ALL_OUTDATED: &str = "a large value is unavailable, and Freshet can't tell for which rows all earlier refused records \
+    were; have the connector take a new snapshot, and then run ALTER TABLE .. SET (kafka_trust_rows = 'true')";
+
+/// Stands for the key of a refused record that does not tell its row. No encoded key is empty.
+pub(super) const ANY_ROW: Vec<u8> = Vec::new();
 
 /// One record's write to a key.
 pub(super) struct KeyWrite {
@@ -82,6 +85,10 @@ pub(super) fn conflicts(table: &Table, mut writes: Vec<KeyWrite>, mut rows: Stor
     let mut refused = Conflicts::new();
     for write in writes {
         let (kept, KeyWrite { record, key, spelling, operation, present, is_refused }) = (write.kept() & named, write);
+        if key == ANY_ROW {
+            missed.everywhere |= named & !kept;
+            continue;
+        }
         let mut unread = (None, u64::MAX);
         let row = rows.get_mut(&key).unwrap_or(&mut unread);
         let conflict = match kept {

@@ -15,7 +15,7 @@ use super::debezium::{self, Hints};
 use super::fields::{Matcher, object};
 use super::keys::KeyEvidence;
 use super::spelling::Spelling;
-use super::stored::KeyWrite;
+use super::stored::{ANY_ROW, KeyWrite};
 use super::{included, protobuf};
 
 pub(super) struct Line<'a> {
@@ -126,15 +126,18 @@ impl<'a> Translator<'a> {
         Ok(())
     }
 
-    /// What a record that can't be applied would have written, if its value or its key still tells the row.
+    /// What a record that can't be applied would have written. `None` if that can't have changed a value in any row.
     pub fn refused_write(&mut self, record: &Record, partition: i32) -> Option<KeyWrite> {
         let value = record.value.as_ref().and_then(|value| self.value(value).ok());
         let (own, kept) = value.and_then(|(json, hints)| self.debezium.key_and_kept(&json, hints)).unwrap_or_default();
         let of_record = record.key.as_ref().and_then(|bytes| Some(self.deleted_key(bytes).ok()?.json));
+        // A row whose delete is missed is next written whole, and the table has none whose key does not fit.
+        let may_be_for_any_row = record.value.is_some() && own.is_none();
         let key = own.into_iter().chain(of_record).find_map(|json| {
             let line = self.include(Line::new(record, one_line(&json).ok()?), partition).ok()?;
             self.decoded_key(&line.json, Operation::Delete)
-        })?;
+        });
+        let key = key.or(may_be_for_any_row.then_some(ANY_ROW))?;
         let (record, operation) = ((partition, record.offset), Operation::Update { kept });
         Some(KeyWrite { record, key, spelling: None, operation, present: 0, is_refused: true })
     }

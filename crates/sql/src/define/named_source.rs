@@ -8,8 +8,8 @@ use sqlparser::ast::{self, SqlOption};
 
 use super::Definer;
 use super::source::{
-    KEY_FORMAT, Options, check_shared, is_address, is_source_option, key_format, known_options, options_of_source,
-    read_options, set_address,
+    KEY_FORMAT, Options, TRUST_ROWS, check_shared, is_address, is_source_option, key_format, known_options,
+    options_of_source, read_options, set_address,
 };
 use crate::syntax::{SourceAction, SourceStatement, identifier};
 use crate::{Condition, Error, Result};
@@ -23,6 +23,9 @@ pub fn options_of(catalog: &Catalog, name: &str) -> Result<Options> {
     Ok(known_options().into_iter().filter_map(|(name, ..)| Some((name, stored.get(name)?.clone()))).collect())
 }
 
+/// The options that a Kafka table can change without moving its source.
+const OF_TABLE: [&str; 2] = [KEY_FORMAT, TRUST_ROWS];
+
 /// The options after a `SET`, in which NULL removes one.
 fn changed(mut options: Options, set: &[SqlOption]) -> Result<Options> {
     let mut given = Vec::new();
@@ -30,7 +33,7 @@ fn changed(mut options: Options, set: &[SqlOption]) -> Result<Options> {
         let SqlOption::KeyValue { key, value } = option else { continue };
         let name = identifier(key);
         let is_known = known_options().iter().any(|(known, ..)| *known == name);
-        if is_known && !is_address(&name) && name != KEY_FORMAT {
+        if is_known && !is_address(&name) && !OF_TABLE.contains(&&*name) {
             return Err(Error::unsupported(format_args!("changing {name}"))
                 .hint("Only a source's hosts and credentials can change. Drop it, and create it again."));
         }
@@ -95,13 +98,15 @@ impl Definer<'_> {
         let options = changed(options_of_source(&before), &given)?;
         if let Some(TableSource::Kafka(source)) = self.catalog.sources.get_mut(&id) {
             source.key_format = key_format(&options);
-            if matches!(&given[..], [SqlOption::KeyValue { key, .. }] if identifier(key) == KEY_FORMAT) {
+            source.trusted = source.trusted.wrapping_add(options.contains_key(TRUST_ROWS).into());
+            if given
+                .iter()
+                .all(|it| matches!(it, SqlOption::KeyValue { key, .. } if OF_TABLE.contains(&&*identifier(key))))
+            {
                 return Ok(true);
             }
-        } else if options.contains_key(KEY_FORMAT) {
-            return Err(
-                Condition::INVALID_PARAMETER.error(format!("{KEY_FORMAT} is an option of another kind of source"))
-            );
+        } else if let Some(name) = OF_TABLE.into_iter().find(|name| options.contains_key(name)) {
+            return Err(Condition::INVALID_PARAMETER.error(format!("{name} is an option of another kind of source")));
         }
         if let Some(name) = before.named() {
             return Err(Condition::WRONG_OBJECT_TYPE

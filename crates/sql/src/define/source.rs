@@ -52,6 +52,8 @@ const BINARY_MODES: &[&str] = &["bytes", "base64", "base64-url-safe", "hex"];
 /// A gateway adds this to a statement that has a `kafka_start`. It lists the numbers of a [`KafkaPosition`].
 pub(super) const POSITION: &str = "kafka_position";
 pub(super) const KEY_FORMAT: &str = "kafka_key_format";
+/// Only for `ALTER TABLE`, each of which counts in [`KafkaSource::trusted`].
+pub(super) const TRUST_ROWS: &str = "kafka_trust_rows";
 const SOURCE_OPTIONS: &[Known] = &[
     ("format", "", &["json", "avro", "protobuf"]),
     ("protobuf_schema", "", &[]),
@@ -59,6 +61,7 @@ const SOURCE_OPTIONS: &[Known] = &[
     ("kafka_start", "", &[]),
     (POSITION, "", &[]),
     (KEY_FORMAT, "", &KeyFormat::NAMES),
+    (TRUST_ROWS, "", &["true"]),
     ("envelope", "", ENVELOPES),
     ("binary_handling_mode", "", BINARY_MODES),
     ("postgres_table", "", &[]),
@@ -361,6 +364,7 @@ fn kafka(mut options: Options, from: Option<String>, errors: TableId) -> Result<
         envelope,
         binary,
         spelling,
+        trusted: 0,
         errors,
     })
 }
