@@ -24,6 +24,6 @@ This supersedes [4259](4259-a-refused-batch-shifted-a-replay.md), [4454](4454-wh
 
 **What stands.** Other rows under a number that is neither the first nor among the newest 64 are acknowledged as `unverified`. A replay with the hash fails later, unless it ends first. A program without it fails only if it also differs in one of the newest 64. For batches of format 4, a request without `replay` is a duplicate by its number, since it may be a retry.
 
-**Cost.** One pass of XXH3 over each numbered body, which is already in the cache from being received. A log entry has the producer's name once more for each batch, and 16 bytes. The ledger takes up to 520 bytes more for a producer, which a token's limit on names does not count. A new batch needs no further round trip.
+**Cost.** One pass of XXH3 over each numbered body, beside the copy that receiving it takes. A log entry has the producer's name once more for each batch, and 16 bytes. The ledger takes up to 520 bytes more for a producer, which a token's limit on names does not count. A new batch needs no further round trip.
 
 **Tests.** The three known cases, and all that the notes had, pass unchanged. `a_replay_stores_something_only_if_all_its_earlier_batches_are_the_stored_ones` changes each batch of histories around the window's size. `a_used_number_is_a_duplicate_only_for_the_batch_that_has_it` has the answers over HTTP, and `a_long_replay_proves_itself_or_stores_nothing` both clients.
