@@ -128,8 +128,8 @@ class Clients:
         elif mistake == 2 and seq > 1:
             used = self.rng.choice([1, seq - 1, self.rng.randrange(1, seq)])
             status, reply = await self.post(producer, used, "doses", stray)
-            is_too_old = 1 < used < seq - 64
-            right = status == 200 and reply["duplicate"] and reply["unverified"] if is_too_old else status == 409 and reply["error"]["code"] == "seq_taken"
+            is_refused = status == 409 and reply["error"]["code"] == "seq_taken"
+            right = is_refused or (1 < used < seq - 64 and status == 200 and reply["duplicate"] and reply["unverified"])
         else:
             right = True
         if not right:

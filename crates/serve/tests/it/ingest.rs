@@ -38,7 +38,7 @@ async fn a_used_number_is_a_duplicate_only_for_the_batch_that_has_it() {
         let word = ["unverified", "duplicate"].into_iter().find(|word| reply[word] == true).unwrap_or("new");
         reply["error"]["code"].as_str().unwrap_or(word).to_owned()
     };
-    for seq in 1..=66 {
+    for seq in 1..=67 {
         assert_eq!(send(&format!("t/rows?seq={seq}&batch={seq}"), &seq.to_string()).await, "new");
     }
     for (path, id, expected) in [
@@ -46,20 +46,20 @@ async fn a_used_number_is_a_duplicate_only_for_the_batch_that_has_it() {
         ("t/rows?seq=1", "0", "seq_taken"),
         ("t/rows?seq=2", "2", "unverified"),
         ("t/rows?seq=2&batch=7", "2", "seq_taken"),
-        ("t/rows?seq=3", "3", "duplicate"),
-        ("t/rows?seq=3", "0", "seq_taken"),
-        ("u/rows?seq=3", "3", "seq_taken"),
-        ("t/rows?seq=3&op=delete", "3", "seq_taken"),
-        ("t/rows?seq=3&default.n=1", "3", "seq_taken"),
-        ("none/rows?seq=3", "3", "undefined_table"),
-        ("t/rows?seq=66&batch=66", "0", "duplicate"),
-        ("t/rows?seq=66&batch=7", "66", "seq_taken"),
-        ("t/rows?seq=66&batch=7&replay=", "66", "duplicate"),
-        ("t/rows?seq=67&replay=abc", "67", "seq_taken"),
-        ("t/rows?seq=67&digest=lines+1-9", "67", "new"),
-        ("u/rows?seq=67&digest=lines+1-9", "0", "duplicate"),
-        ("t/rows?seq=67&digest=lines+1-8", "67", "seq_taken"),
-        ("t/rows?seq=3&replay=", "3", "replay_unproven"),
+        ("t/rows?seq=4", "4", "duplicate"),
+        ("t/rows?seq=4", "0", "seq_taken"),
+        ("u/rows?seq=4", "4", "seq_taken"),
+        ("t/rows?seq=4&op=delete", "4", "seq_taken"),
+        ("t/rows?seq=4&default.n=1", "4", "seq_taken"),
+        ("none/rows?seq=4", "4", "undefined_table"),
+        ("t/rows?seq=67&batch=67", "0", "duplicate"),
+        ("t/rows?seq=67&batch=7", "67", "seq_taken"),
+        ("t/rows?seq=67&batch=7&replay=", "67", "duplicate"),
+        ("t/rows?seq=68&replay=abc", "68", "seq_taken"),
+        ("t/rows?seq=68&digest=lines+1-9", "68", "new"),
+        ("u/rows?seq=68&digest=lines+1-9", "0", "duplicate"),
+        ("t/rows?seq=68&digest=lines+1-8", "68", "seq_taken"),
+        ("t/rows?seq=4&replay=", "4", "replay_unproven"),
     ] {
         assert_eq!(send(path, id).await, expected, "{path} with {id}");
     }
@@ -67,9 +67,9 @@ async fn a_used_number_is_a_duplicate_only_for_the_batch_that_has_it() {
     // A retry may be compressed otherwise, and is compared even if its table is gone.
     cluster.sql("DROP TABLE t").await;
     let mut body = GzEncoder::new(Vec::new(), flate2::Compression::fast());
-    body.write_all(br#"{"id":66}"#).unwrap();
+    body.write_all(br#"{"id":67}"#).unwrap();
     let request =
-        cluster.http.post(cluster.url(0, "/v1/tables/t/rows?producer=p&seq=66")).header("content-type", NDJSON);
+        cluster.http.post(cluster.url(0, "/v1/tables/t/rows?producer=p&seq=67")).header("content-type", NDJSON);
     assert_eq!(
         answer(request.header("content-encoding", "gzip").body(body.finish().unwrap())).await.1["duplicate"],
         true
