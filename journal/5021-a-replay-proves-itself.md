@@ -26,4 +26,4 @@ This supersedes [4259](4259-a-refused-batch-shifted-a-replay.md), [4454](4454-wh
 
 **Cost.** One pass of XXH3 over each numbered body, beside the copy that receiving it takes. A log entry has the producer's name once more for each batch, and 16 bytes. The ledger takes up to 520 bytes more for a producer, which a token's limit on names does not count. A new batch needs no further round trip.
 
-**Tests.** The three known cases, and all that the notes had, pass unchanged. `a_replay_stores_something_only_if_all_its_earlier_batches_are_the_stored_ones` changes each batch of histories around the window's size. `a_used_number_is_a_duplicate_only_for_the_batch_that_has_it` has the answers over HTTP, and `a_long_replay_proves_itself_or_stores_nothing` both clients.
+**Tests.** The three known cases, and all that the notes had, pass unchanged. `a_replay_stores_something_only_if_all_its_earlier_batches_are_the_stored_ones` changes each batch of histories around the window's size. `a_used_number_is_a_duplicate_only_for_the_batch_that_has_it` has the answers over HTTP, and `a_long_replay_proves_itself_or_stores_nothing` both clients. `replay_across_upgrade_doubles_rows` starts from a store of format 4.

@@ -2,6 +2,7 @@
 
 import json
 
+from handovers import old_cluster
 from libraries import address, command, freshet, node
 from replays_and_fields import numbers
 from rig import CONTROL, Cluster, bug, main
@@ -108,6 +109,26 @@ def replay_after_migration_loses_new_batch():
             return f"the errors are {codes} and then {again}, and the table has {numbers(c)}"
 
     return in_both_clients(scene)
+
+
+@bug
+def replay_across_upgrade_doubles_rows():
+    """Format 4 kept no hashes. A plain retry is still a duplicate, but a replay that has one batch more must store nothing."""
+    with old_cluster("FRESHET_FORMAT_4") as (c, upgrade):
+        def run(seq, ns):
+            producer = freshet.Client([address(c)]).producer("job", seq)
+            try:
+                return [producer.send("t", [{"n": n}])["duplicate"] for n in ns]
+            except freshet.Error as error:
+                return error.code
+
+        c.run("CREATE TABLE t (n INT)")
+        for seq, n in (1, 1), (2, 3):
+            assert c.send("t", [{"n": n}], f"producer=job&seq={seq}")[0] == 200
+        upgrade()
+        assert c.send("t", [{"n": 3}], "producer=job&seq=2")[1]["duplicate"]
+        outcomes = [None if CONTROL else run(1, [1, 2, 3]), run(3, [4]), run(3, [4, 5])]
+        return numbers(c) != [1, 3, 4, 5], f"the runs gave {outcomes}, and the table has {numbers(c)}"
 
 
 if __name__ == "__main__":

@@ -269,7 +269,7 @@ async fn named_load_does_not_resume_after_upgrade() {
     let (_up, address) = up(directory.path());
     let here = |arguments: &str| client_in(directory.path(), address, arguments);
     let client = Client::new(&[address.to_string()], None).unwrap();
-    client.sql("CREATE SCHEMA prod; CREATE TABLE prod.t (n INT); INSERT INTO prod.t VALUES (1)").await.unwrap();
+    client.sql("CREATE SCHEMA prod; CREATE TABLE prod.t (n INT)").await.unwrap();
     for (name, rows) in [("a.csv", "n\n1\n"), ("b.csv", "n\n20\n")] {
         fs::write(directory.path().join(name), rows).unwrap();
     }
@@ -277,8 +277,9 @@ async fn named_load_does_not_resume_after_upgrade() {
     for (name, position) in [("load-61c8fc3262c657c4bd8590251ca242f5", 1), ("load-8e01d40541a7696cf59777de2afa58a6", 2)]
     {
         let mut producer = Producer::of_load(client.clone(), name.to_owned());
-        for _ in 0..position {
-            producer.send(&Batch::new("prod.t", Format::Ndjson, "")).await.unwrap();
+        for body in &["", "n\n1\n"][..position] {
+            let format = if body.is_empty() { Format::Ndjson } else { Format::Csv };
+            producer.send(&Batch::new("prod.t", format, *body)).await.unwrap();
         }
     }
     let load = "ingest prod.t a.csv b.csv --producer monday";
