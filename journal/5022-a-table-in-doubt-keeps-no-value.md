@@ -11,10 +11,10 @@ The doubt used to end only with `TRUNCATE`, which empties the views until a snap
 
 **What lost.**
 
-- Trusting each row once it is written whole needs a mark for each row. A list would overflow in any snapshot of a real table, and a table without an `envelope` has no hidden column for it.
+- Trusting each row once it is written whole needs a mark for each row. A list would overflow in any snapshot of a real table. The hidden column for a key's spelling could also carry a count of the doubts, but a table without an `envelope` lacks it, and a stray record would still need the statement. It was not built, and is the way to make this cheaper.
 - Holding the table at the first such update would lose nothing after a stray record. But a snapshot comes behind that update in the topic, so it could never arrive.
 - Ending the doubt when the record leaves the table of errors is unsafe, since the manual has users empty that table.
 
-**Cost.** After one stray record, updates that leave a large value out are refused until somebody acts. Tables that get no such updates are not affected.
+**Cost.** After one stray record, updates that leave a large value out are refused until somebody acts. Tables that get no such updates are not affected. `debezium_in_avro_arrives_once_through_crashes` showed the size of that: four stray records without keys sent 3,185 of its updates to the errors. Its strays now have a key.
 
 **Tests.** `record_of_no_row_leaves_outdated_value` and `refusal_before_upgrade_leaves_outdated_value`, which also end the doubt and raise it again.

@@ -20,3 +20,28 @@ pub fn note_missed_records(ledger: &mut Ledger, catalog: &Catalog) {
         set("everywhere", u64::MAX);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::convert;
+    use crate::samples::samples;
+
+    #[test]
+    fn refusal_before_upgrade_leaves_outdated_value() {
+        let mut catalog = Catalog::default();
+        let sql = "CREATE TABLE t (id INT PRIMARY KEY, body TEXT) WITH (kafka_brokers = 'nowhere', kafka_topic = 't')";
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
+        let Some(TableSource::Kafka(source)) = catalog.sources.values().next() else { unreachable!() };
+        let mut ledgers = samples(2000).map(|old| convert::ledger(&old).unwrap());
+        let mut ledger = ledgers.find(|it| !it.tables.is_empty() && !it.recent.is_empty()).unwrap();
+        let table = ledger.tables.pop_first().unwrap().1;
+        ledger.tables.insert(source.errors, table);
+        for (refused, expected) in [(0, None), (1, Some(u64::MAX))] {
+            ledger.tables.get_mut(&source.errors).unwrap().rows = refused;
+            note_missed_records(&mut ledger, &catalog);
+            let mark = ledger.producers.get(&*format!("source:kafka:{}:missed:everywhere", source.errors.0));
+            assert_eq!(mark.map(|(columns, _)| *columns), expected);
+        }
+    }
+}

@@ -113,7 +113,8 @@ for count, (id, key, value) in enumerate(rows() if mode == "rows" else debezium(
         time.sleep(0.1)
     if count == 0:
         for bad in [b"not Avro", b"\0\0\0\0\x63unknown schema", value[:-1], value + b"!"]:
-            producer.produce("events", bad, partition=0)
+            # Without a key it might be a change to any row, and none could keep its `body`. This key is no row's.
+            producer.produce("events", bad, key and key[:5] + b"\x01", partition=0)
 assert producer.flush() == 0
 with open(expected_file + ".part", "w") as file:
     json.dump(sorted(table.values()), file)
