@@ -34,6 +34,8 @@ It replaces the rule that a failed replay brings any stop forward. `TeamRules::f
 - A dropped view that lacks memory is stopped with the code `view_dropped`, so the code could not say whether other workers might have got through. `replaced_views_unrepeatable_epoch_is_netted` still stood until the stops kept their reason.
 - We took a view for shown wherever it runs. But a view that only one pool has stopped in a fork is merged, built again and stopped again, every 3.5 s in our run. With two small pools, the sink's pool therefore waited for ever. Such a later build now counts only once it has been computed. The cycle itself is as it was.
 - The first team of a pool had no rules while all its views were in forks, and so owed nothing. It was begun again from the default team's checkpoint, and the sink lost its backlog. `smaller_pool_stops_sinks_table_alone` found that.
+- A fork for a replay first took its stopped view along. No catalog could then adopt it, since a team must lift a stop before it gets that view, and all DDL waited. The first cases had passed because a merge won the race. `replay_of_stopped_view_is_never_adopted` tests it. A stopped view now stays with the parent, and that rule spares new forks. The third release has the same hang for any costly view with a stopped reader (`fork_with_stopped_reader_is_never_adopted`).
+- A view that was forked in two pools counted as forked anew at each review, so the other pool's fork was to wait 85 minutes for its merge. Forks are now counted by pool.
 
 ## Cost
 The sink waits until somebody adds memory, and the coordinators keep every epoch meanwhile, as for a dead pool. Both old cases had to change, since they never gave the pool the memory that a replay needs.

@@ -11,6 +11,7 @@ from screens_and_sinks import evidence, ids_sent, send_alerts, show_and_delete
 
 GREEDY = "SELECT id, length(string_agg(repeat('a', 500000) || i, '')) FROM t, generate_series(1, n) i GROUP BY id"
 TOO_MANY = 120
+SLOW = "SELECT id FROM t WHERE length(translate(repeat('a', n), repeat('b', n), '')) = n"
 
 
 @bug
@@ -125,13 +126,51 @@ def replaced_views_unrepeatable_epoch_is_netted():
 
 
 @bug
+def replay_of_stopped_view_is_never_adopted():
+    """The view is over a retention, and still stopped when the pool gets its memory back. It must be resumed with all its rows."""
+    with Http() as hook, Cluster(workers=1, flags={"worker": ["--view-cpu-limit", "1h"]}) as c:
+        c.run(f"CREATE TABLE t (id INT, n INT) WITH (retention = '2 seconds'); CREATE MATERIALIZED VIEW alerts AS {GREEDY} HAVING count(*) < 125")
+        c.run(f"CREATE SINK s FROM alerts WITH (webhook_url = '{hook.url}')")
+        assert have_sent(c)
+        c.commands["c1"] += ["--checkpoint-interval", "1h"]
+        c.restart("c1")
+        assert c.settles(60)
+        for row in ["1, 1", f"2, {1 if CONTROL else TOO_MANY}", "1, 125"]:
+            c.run(f"INSERT INTO t VALUES ({row})")
+        assert c.run("SELECT id FROM alerts", timeout=60) == [[2]]
+        del c.commands["c1"][-2:]
+        resize(c, "w1", "32MiB")
+        c.restart()
+        awaits_replay(c)
+        resize(c, "w1", "1GiB")
+        c.restart("w1")
+        assert c.settles(60)
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME", timeout=120), c.run("INSERT INTO t VALUES (3, 1)")
+        assert have_sent(c, 120), sinks(c)
+        return ids_sent(hook) != [1, 2, 3] or c.run("SELECT id FROM alerts ORDER BY id", timeout=60) != [[2], [3]], evidence(c, hook)
+
+
+@bug
+def fork_with_stopped_reader_is_never_adopted():
+    """The same without any sink: a costly view has a reader that is stopped. Its fork gets no workers, and all DDL is refused."""
+    joins = " ".join(f"JOIN u u{n} USING (k)" for n in range(7))
+    with Cluster(workers=1) as c:
+        c.run(f"""CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE u (k INT); CREATE MATERIALIZED VIEW costly AS {SLOW};
+            CREATE MATERIALIZED VIEW reader AS SELECT id FROM costly, (SELECT count(*) AS pairs FROM u {joins}) counted WHERE pairs >= 0""")
+        c.run(f"INSERT INTO u SELECT 1 FROM generate_series(1, {1 if CONTROL else 1000})")
+        assert CONTROL or until(lambda: c.status().get("stopped_views") == ["reader"], 60), c.status()
+        c.run("INSERT INTO t SELECT generate_series(100, 400), 300000")
+        assert until(c.forked, 90)
+        return not until(lambda: c.sql("CREATE TABLE IF NOT EXISTS later (n INT)")[0] == 200, 60), f"the forks are {c.status().get('forks')}"
+
+
+@bug
 def slow_epoch_of_lost_leader_is_netted():
     """An epoch that takes long is shown, and all nodes restart. At a stop, the new leader takes it for one that never ends."""
-    slow = "SELECT id FROM t WHERE length(translate(repeat('a', n), repeat('b', n), '')) = n"
     with Http() as hook, Cluster(workers=1, flags={"worker": ["--view-cpu-limit", "1h"]}) as c:
         c.add("worker", "a1", "--pool", "a")
         assert c.settles(60)
-        send_alerts(c, hook, f"WITH (pool = 'a') AS {slow}")
+        send_alerts(c, hook, f"WITH (pool = 'a') AS {SLOW}")
         c.commands["c1"] += ["--checkpoint-interval", "1h"]
         c.restart("c1")
         assert c.settles(60)

@@ -327,7 +327,8 @@ impl Ledger {
 
     /// Whether these rules would give a team back a view that has left it, before it has lifted that view's stop.
     pub fn revives_stop(&self, rules: &TeamRules) -> bool {
-        self.replicas_of(&rules.name).any(|replica| {
+        // A new fork has the stops of its parent, which are as good for the views that it takes.
+        self.replicas_of(&rules.name).filter(|replica| !replica.is_unadopted()).any(|replica| {
             replica.members.stopped.iter().any(|stop| rules.views.contains(stop.view) && !replica.computes(stop.view))
         })
     }

@@ -210,7 +210,9 @@ impl Gateway {
                 let mut left_out = team.view_stops.iter().map(|stop| &stop.view).chain(&team.forked_views);
                 left_out.any(|view| gets(*view) && !has(*view))
             };
-            cluster.status()?.teams.iter().find(is_blocked).map(|team| team.name.clone())
+            // A new fork has the stops of its parent, which are as good for the views that it takes.
+            let is_adopted = |team: &&TeamStatus| old.pools.teams.planned_as(&team.name) == team.name;
+            cluster.status()?.teams.iter().filter(is_adopted).find(is_blocked).map(|team| team.name.clone())
         };
         let pool = blocked_team(&self.uplink.cluster())?.pool().to_owned();
         let lifted = self.uplink.until(move |cluster| blocked_team(cluster).is_none().then_some(()));

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use freshet_plan::{Catalog, Op, Purpose, Relation, Sink, SinkView, Task, Team, TeamPhase};
 use freshet_protocol::backlog::{ForkedBacklog, OwedToSinks};
-use freshet_protocol::fork::ForkCause;
 use freshet_protocol::status::{ClusterState, Status, TeamStatus};
-use freshet_protocol::{Epoch, TableId, TeamId, Timestamp, ViewId};
+use freshet_protocol::{Epoch, Name, TableId, TeamId, Timestamp, ViewId};
 
 use super::placing::{has_sink, is_followed};
 
@@ -30,12 +29,14 @@ pub fn unadopted_forks<'a>(catalog: &Catalog, status: &'a Status) -> Vec<&'a Tea
 /// Has the draft of a catalog give each new fork its views, and tells whether there is any. The draft must change nothing else.
 pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
     let forks = unadopted_forks(catalog, status);
-    for TeamStatus { name, fork, checkpoint_epoch, .. } in &forks {
+    for status @ TeamStatus { name, fork, checkpoint_epoch, view_stops, .. } in &forks {
         let (parent, generation) = name.forked_from().expect("it is a fork");
         let (culprits, mut taken) = (fork.as_ref().map_or(&[][..], |fork| &fork.views), Vec::new());
-        let is_table = |id: &ViewId| catalog.tables.contains_key(&TableId(id.0));
-        let has_dropped = culprits.iter().any(|id| !catalog.views.contains_key(id) && !is_table(id));
-        for view in catalog.with_readers(&[culprits, &shared_readers(catalog, &parent, culprits)].concat()) {
+        let mut views = [culprits, &shared_readers(catalog, &parent, culprits)].concat();
+        let replayed = if status.is_replay() { replayed_views(catalog, &parent, &views) } else { Vec::new() };
+        // A stopped view stays where it is, and is replayed under the catalogs from before the fork.
+        views.retain(|view| view_stops.iter().all(|stop| stop.view != *view));
+        for view in catalog.with_readers(&views) {
             let mut replicas = catalog.replicas(view).into_owned();
             if let Some(replica) = replicas.iter_mut().find(|replica| replica.team == parent) {
                 replica.team = name.clone();
@@ -43,9 +44,7 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
                 taken.push(view);
             }
         }
-        // There is no telling which sinks need a view that has been dropped, so all sinks of events get the fork.
-        let is_replay = fork.as_ref().is_some_and(|fork| fork.cause == ForkCause::Replay);
-        copy_backlogs(catalog, name, *checkpoint_epoch, &taken, is_replay && (has_dropped || taken.is_empty()));
+        copy_backlogs(catalog, name, *checkpoint_epoch, &taken, &replayed);
         let used = catalog.relations_behind(taken.into_iter().map(Relation::View));
         let is_unused =
             |table: &TableId| catalog.tables[table].key.is_some() && !used.contains(&Relation::Table(*table));
@@ -66,14 +65,22 @@ fn shared_readers(catalog: &Catalog, team: &TeamId, culprits: &[ViewId]) -> Vec<
     shared.filter(reads_culprit).collect()
 }
 
-/// Has a new fork go on with its parent's backlogs of the views that it takes, and perhaps with those of all sinks of events.
-fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, checkpoint: Epoch, taken: &[ViewId], of_all_events: bool) {
+/// The views whose sinks of events may be owed a replay of these culprits. If the catalog does not tell, those are all.
+fn replayed_views(catalog: &Catalog, team: &TeamId, culprits: &[ViewId]) -> Vec<ViewId> {
+    let is_known = |id: &ViewId| catalog.views.contains_key(id) || catalog.tables.contains_key(&TableId(id.0));
+    let (all, affected) = (Vec::from_iter(catalog.sinks.of_events_in(team)), catalog.with_readers(culprits));
+    let some = Vec::from_iter(all.iter().copied().filter(|view| affected.contains(view)));
+    if some.is_empty() || !culprits.iter().all(is_known) { all } else { some }
+}
+
+/// Has a new fork go on with its parent's backlogs of the views that it takes, and of those that it replays for sinks of events.
+fn copy_backlogs(catalog: &mut Catalog, fork: &TeamId, checkpoint: Epoch, taken: &[ViewId], replayed: &[ViewId]) {
     let mut sinks = std::mem::take(&mut catalog.sinks.by_name);
     for sink in sinks.values_mut() {
         let of_first_team = (fork.parent() == TeamId::first(&sink.pool)).then_some(checkpoint);
-        let is_wanted = of_all_events && !sink.settings.is_keyed();
+        let is_replayed = |followed: &SinkView| !sink.settings.is_keyed() && replayed.contains(&followed.view);
         let is_taken = |followed: &SinkView| taken.iter().any(|view| is_followed(catalog, followed, *view));
-        for followed in sink.views.iter_mut().filter(|followed| is_wanted || is_taken(followed)) {
+        for followed in sink.views.iter_mut().filter(|followed| is_replayed(followed) || is_taken(followed)) {
             if let Some(base) = of_first_team.or(followed.forks.get(&fork.parent()).map(|parents| parents.base)) {
                 followed.forks.insert(fork.clone(), ForkedBacklog { base, has_view: true, is_stopped: false });
             }
@@ -159,15 +166,15 @@ pub(crate) fn may_skip(catalog: &Catalog, team: &TeamId, views: &[ViewId]) -> bo
 #[derive(Clone, Default)]
 pub(super) struct ForkWatch {
     cheap_since: BTreeMap<TeamId, Timestamp>,
-    /// For each view that has been forked, its last fork and how many it had before.
-    forked: BTreeMap<ViewId, (TeamId, u32)>,
+    /// For each view that has been forked in a pool, its last fork there and how many it had before.
+    forked: BTreeMap<(ViewId, Name), (TeamId, u32)>,
 }
 
 impl ForkWatch {
     /// The forks to merge.
     pub fn review(&mut self, now: Timestamp, catalog: &Catalog, status: &Status) -> Vec<TeamId> {
         let (before, mut due) = (std::mem::take(&mut self.cheap_since), Vec::new());
-        self.forked.retain(|view, _| catalog.views.contains_key(view));
+        self.forked.retain(|(view, _), _| catalog.views.contains_key(view));
         let is_running = |team: &&TeamStatus| {
             catalog.pools.teams.by_id.get(&team.name).is_some_and(|team| team.phase == TeamPhase::Running)
         };
@@ -193,8 +200,22 @@ impl ForkWatch {
 
     /// Notes that the view is in this fork, and returns how many it had before.
     fn count(&mut self, view: ViewId, fork: &TeamId) -> u32 {
-        let (last, earlier) = self.forked.entry(view).or_insert_with(|| (fork.clone(), 0));
+        let (last, earlier) = self.forked.entry((view, fork.pool().into())).or_insert_with(|| (fork.clone(), 0));
         *earlier += u32::from(std::mem::replace(last, fork.clone()) != *fork);
         *earlier
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::Generation;
+
+    use super::*;
+
+    #[test]
+    fn forks_of_one_view_in_two_pools_do_not_put_off_each_others_merges() {
+        let (mut watch, forks) = (ForkWatch::default(), ["a", "b"].map(|pool| TeamId::first(pool).fork(Generation(1))));
+        assert!(forks.iter().cycle().take(6).all(|fork| watch.count(ViewId(1), fork) == 0));
+        assert_eq!(watch.count(ViewId(1), &TeamId::first("a").fork(Generation(2))), 1);
     }
 }
