@@ -109,7 +109,8 @@ impl Connection {
                 _ => Err(violation("this message is out of place")),
             };
             self.wire.holding = None;
-            let mut outcome = outcome.and_then(|()| self.account_for_statements());
+            let outcome = outcome.and_then(|()| self.account_for_statements());
+            let mut outcome = self.check_inserts(outcome).await;
             if ends_exchange && outcome.is_ok() {
                 outcome = unless_cancelled(&self.cancel, &mut self.wire, self.session.commit_request()).await;
             }

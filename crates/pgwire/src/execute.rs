@@ -87,6 +87,11 @@ impl Portal {
         matches!(&self.state, State::Bound(statement, _) if writes || statement.is_ddl())
     }
 
+    /// Whether it is an `INSERT` that has yet to run.
+    pub fn is_insert(&self) -> bool {
+        self.tag == "INSERT" && self.statement().is_some()
+    }
+
     pub fn is_copy(&self) -> bool {
         self.tag == "COPY"
     }

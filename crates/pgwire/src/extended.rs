@@ -10,10 +10,10 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
 };
 
-use super::connection::Connection;
+use super::connection::{Connection, unless_cancelled};
 use super::cursor::feed_columns;
 use super::execute::{Portal, State, Told, is_binary};
-use super::wire::Result;
+use super::wire::{Fault, Result};
 use super::{refusal, values};
 
 /// The most text in one connection's prepared statements, counting an extra kilobyte for each. Drivers keep about a
@@ -173,9 +173,38 @@ impl Connection {
             let is_last = self.wire.is_sync_next(portal.changes_something() && !portal.is_copy()).await?;
             self.session.expect_more(!is_last);
         }
-        self.run_portal(&mut portal, u64::try_from(execute.max_rows).ok().filter(|rows| *rows > 0)).await?;
+        let is_pipelined = portal.is_insert() && matches!(self.wire.next_without_flush(), Some((b'P' | b'B', _)));
+        self.session.put_off_lookup(is_pipelined.then(|| self.wire.position()));
+        let outcome = self.run_portal(&mut portal, u64::try_from(execute.max_rows).ok().filter(|rows| *rows > 0)).await;
+        self.session.put_off_lookup(None);
+        outcome?;
         self.portals.insert(name, portal);
         Ok(())
+    }
+
+    /// Ends a run of inserts whose lookups were put off, unless the request with this `outcome` has succeeded and the next
+    /// one continues that run. The first insert with a duplicate gets the error, and the requests after it get no reply.
+    pub async fn check_inserts(&mut self, outcome: Result<()>) -> Result<()> {
+        let Some(mut reply) = self.session.first_unchecked_reply() else { return outcome };
+        // PostgreSQL would have skipped these after an error, so they must leave nothing behind that has a name.
+        let continues = match self.wire.next_without_flush() {
+            Some((b'P' | b'B', [0, ..])) => true,
+            Some((b'D', [b'P', 0]) | (b'E', [0, ..])) => self.portals.get("").is_some_and(Portal::is_insert),
+            _ => false,
+        };
+        match &outcome {
+            Ok(()) if continues => return outcome,
+            Ok(()) | Err(Fault::Refused(_)) => {}
+            Err(_) => return outcome,
+        }
+        let look_up = async {
+            self.session.look_up_keys().await.map_err(|(failed, error)| {
+                reply = failed;
+                error
+            })
+        };
+        let checked = unless_cancelled(&self.cancel, &mut self.wire, look_up).await;
+        checked.inspect_err(|_| self.wire.take_back(reply)).and(outcome)
     }
 
     pub async fn close(&mut self, close: Close) -> Result<()> {

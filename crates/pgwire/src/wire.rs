@@ -60,6 +60,8 @@ pub struct Wire {
     pub stage: DecodeContext,
     inbound: BytesMut,
     outbound: BytesMut,
+    /// It has grown by at least the size of all replies that were sent.
+    flushed: u64,
     /// The memory budget that holds the rows being sent. If the client stalls while that budget is short, it is
     /// disconnected.
     pub holding: Option<Budget>,
@@ -74,6 +76,7 @@ impl Wire {
             stage: DecodeContext::default(),
             inbound: BytesMut::new(),
             outbound: BytesMut::new(),
+            flushed: 0,
             holding: None,
             has_news: false,
         }
@@ -140,6 +143,25 @@ impl Wire {
         matches!(self.inbound[..], [b'E', a, b, c, d, ..] if self.is_sync_at(1 + u32::from_be_bytes([a, b, c, d]) as usize))
     }
 
+    /// The next request's type and body, if all of it has arrived and replies can still be held back.
+    pub fn next_without_flush(&self) -> Option<(u8, &[u8])> {
+        let &[kind, a, b, c, d, ..] = &self.inbound[..] else { return None };
+        let body = self.inbound.get(5..1 + u32::from_be_bytes([a, b, c, d]) as usize)?;
+        (self.outbound.len() < PIECE_BYTES / 2).then_some((kind, body))
+    }
+
+    /// Where the next reply begins, among all bytes for this client.
+    pub fn position(&self) -> u64 {
+        self.flushed + self.outbound.len() as u64
+    }
+
+    /// Drops the replies from this [`Wire::position`] on, unless some of them have been sent.
+    pub fn take_back(&mut self, position: u64) {
+        if let Some(kept) = position.checked_sub(self.flushed) {
+            self.outbound.truncate(kept as usize);
+        }
+    }
+
     fn is_sync_at(&self, offset: usize) -> bool {
         matches!(self.inbound.get(offset..), Some([b'S', ..] | [b'H', 0, 0, 0, 4, b'S', ..]))
     }
@@ -158,6 +180,7 @@ impl Wire {
     pub async fn flush(&mut self) -> Result<()> {
         let write = async {
             let is_swollen = self.outbound.len() > KEPT_BYTES_MAX;
+            self.flushed += self.outbound.len() as u64;
             self.socket.write_all_buf(&mut self.outbound).await?;
             if is_swollen {
                 self.outbound = BytesMut::new();

@@ -104,6 +104,10 @@ impl Discarded {
 impl Session {
     /// Ends the transaction, which is rolled back if this fails or is dropped.
     pub(super) async fn commit(&mut self) -> Result<()> {
+        if let Err((_, error)) = Box::pin(self.look_up_keys()).await {
+            self.roll_back();
+            return Err(error);
+        }
         let mut settings = self.settings.clone();
         let mut transaction = std::mem::take(&mut self.transaction);
         self.roll_back();

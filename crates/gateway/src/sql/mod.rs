@@ -19,6 +19,7 @@ pub(crate) mod outdated;
 mod point;
 mod policy_indexes;
 mod pools;
+mod put_off;
 mod reader;
 mod replaced;
 mod replan;
@@ -127,6 +128,8 @@ pub struct Session {
     lock: Option<LockGuard>,
     /// Whether the running statement is known to be its request's last.
     is_last: bool,
+    /// See [`Session::put_off_lookup`].
+    held_reply: Option<u64>,
     /// Whether a change has been handed over, and its outcome is not known yet.
     is_in_doubt: bool,
     /// Tells its writes from those of others.
@@ -160,6 +163,7 @@ impl Gateway {
             contested: Vec::new(),
             lock: None,
             is_last: true,
+            held_reply: None,
             is_in_doubt: false,
             writer: rand::random(),
             kept: None,

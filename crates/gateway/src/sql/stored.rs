@@ -26,6 +26,8 @@ const KEYS_PER_LOOKUP: usize = 4096;
 /// Keys that would need more lookups than this are found by one scan of the table.
 const LOOKUPS_MAX: usize = 64;
 const LOOKUPS_AT_ONCE: usize = 4;
+/// The queries for so few keys are made without a trip to another thread.
+const INLINE_KEYS_MAX: usize = 16;
 
 /// Keys of one table, as [`encode_keys`] gives them.
 pub(super) type KeySet = BTreeSet<Box<[u8]>>;
@@ -82,7 +84,8 @@ impl Running {
     ) -> Result<Stored> {
         let table = &version.catalog.tables[&id];
         let (of_table, wanted, codec) = (table.clone(), keys.clone(), Codec::rows(&types_of(table)));
-        let queries = self.compute(move || Ok(queries(id, &of_table, &wanted))).await?;
+        let queries = move || Ok(queries(id, &of_table, &wanted));
+        let queries = if keys.len() <= INLINE_KEYS_MAX { queries() } else { self.compute(queries).await }?;
         let start = |select| self.select(version, (select, overlays.clone()), least, pinned.clone(), None);
         let mut results = stream::iter(queries).map(start).buffer_unordered(LOOKUPS_AT_ONCE);
         let (mut digests, mut filled, mut expires, mut epochs) = (HashMap::new(), None, None, BTreeSet::new());

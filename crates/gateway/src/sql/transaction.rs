@@ -17,6 +17,7 @@ use freshet_sql::{Control, Statement, Write};
 
 use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites, unexpired};
 use super::commit::{altered, compare_stored, conflict};
+use super::put_off::PutOff;
 use super::schema::{Ddl, Schema};
 use super::select::sources;
 use super::stored::{KeySet, Stored, keys_of, types_of, would_erase};
@@ -38,6 +39,8 @@ pub(super) struct Transaction {
     /// The stored tables that its writes were computed from, each with the epoch of the first such read, and its name then.
     pub sources: BTreeMap<TableId, (Epoch, String)>,
     pub ddl: Option<Ddl>,
+    /// Oldest first.
+    pub put_off: Vec<PutOff>,
     /// See [`super::now`].
     pub now: Option<Timestamp>,
     pub copied: BTreeMap<TableId, ChosenBy>,
@@ -95,6 +98,7 @@ impl Transaction {
                 end => Arc::make_mut(self.tables.get_mut(&table).expect("it was written")).truncate(end),
             }
         }
+        self.put_off.retain(|it| it.step < changes);
         self.ddl.take_if(|ddl| ddl.runs.is_empty());
         self.is_failed = false;
     }
@@ -416,19 +420,30 @@ impl Session {
         // Transactions may have one `now()`, and the next attempt has another.
         let is_stamped = has_stamped_keys(&schema.catalog().tables[&id], write);
         let absent = if is_stamped { Expected::Absent } else { Expected::New };
-        match self.look_for(running, schema, (id, batches, keys.clone()), at).await? {
-            Found::Nothing(epoch) => {
-                Ok(Some(Expectations { epoch, keys, stored: Stored::nothing(epoch), absent, is_exact: true }))
+        let epoch = match self.held_reply.filter(|_| !is_stamped) {
+            Some(reply) => {
+                let step = self.transaction.steps.len();
+                self.transaction.put_off.push(PutOff { reply, step, table: id, keys: keys.clone() });
+                at
             }
-            Found::Duplicate(_) if is_stamped => Err(conflict("another write has had the same now() in the same key")),
-            Found::Duplicate(error) => {
-                // The key may come from a counter that others have moved since, for whose lock PostgreSQL would have waited.
-                for (id, writes) in self.transaction.tables.iter().filter(|(_, writes)| writes.read.is_some()) {
-                    compare_stored(running, (*id, writes), |it| it.expected != Expected::New, at).await?;
+            None => match self.look_for(running, schema, (id, batches, keys.clone()), at).await? {
+                Found::Nothing(epoch) => epoch,
+                Found::Duplicate(_) if is_stamped => {
+                    return Err(conflict("another write has had the same now() in the same key"));
                 }
-                Err(error)
-            }
+                Found::Duplicate(error) => return self.check_not_outdated(running, at).await.and(Err(error)),
+            },
+        };
+        Ok(Some(Expectations { epoch, keys, stored: Stored::nothing(epoch), absent, is_exact: true }))
+    }
+
+    /// Fails if others have changed a row that the transaction has changed. That goes before a duplicate, whose key may
+    /// come from such a row, as from a counter for whose lock PostgreSQL would have waited.
+    pub(super) async fn check_not_outdated(&self, running: &Running, at: Epoch) -> Result<()> {
+        for (id, writes) in self.transaction.tables.iter().filter(|(_, writes)| writes.read.is_some()) {
+            compare_stored(running, (*id, writes), |it| it.expected != Expected::New, at).await?;
         }
+        Ok(())
     }
 
     /// Reads the stored rows that a write to a keyed table depends on, if it depends on any. Its rows were computed at

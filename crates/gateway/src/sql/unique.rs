@@ -20,6 +20,7 @@ use freshet_sql::Write;
 
 use super::buffer::unexpired;
 use super::schema::Schema;
+use super::select::INLINE_BYTES_MAX;
 use super::stored::{KeySet, keys_of, types_of};
 use super::time_uses::{Columns, Flow, Uses};
 use super::{Running, Session};
@@ -82,6 +83,8 @@ impl Session {
         spares: Spares,
     ) -> Result<Arc<KeySet>> {
         let (own, now) = (self.transaction.tables.get(&id).cloned(), self.present());
+        let is_light = schema.catalog().tables[&id].expiry.is_none()
+            && batches.iter().map(Batch::bytes).sum::<usize>() <= INLINE_BYTES_MAX;
         let (of_schema, rows) = (schema.clone(), batches.to_vec());
         let check = move || {
             let table = &of_schema.catalog().tables[&id];
@@ -99,9 +102,8 @@ impl Session {
             let mut seen = HashSet::<Box<[u8]>>::new();
             Ok(Err(first_row(table, &rows, |key| taken.contains(key) || has_repeats && !seen.insert(key.into()))))
         };
-        running
-            .compute(check)
-            .await?
+        let checked = if is_light { check() } else { running.compute(check).await };
+        checked?
             .map(Arc::new)
             .map_err(|row| duplicate((schema.catalog(), id), &row, &self.grant, &self.settings.time_zone()))
     }

@@ -376,6 +376,40 @@ def cursors_take_all_turns():
     assert all(holder.execute("FETCH 1 FROM c0").fetchone() for holder in holders)
 
 
+def pipelined_duplicates():
+    """The keys of a pipeline are looked up together. Its client gets the replies that PostgreSQL would give all the same."""
+    db = connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL); CREATE TABLE u (id INT PRIMARY KEY); INSERT INTO t VALUES (0, 0)")
+
+    def outcomes(statements):
+        """The SQLSTATE or else the status of each statement."""
+        link, found = db.pgconn, []
+        link.enter_pipeline_mode()
+        for statement in statements:
+            link.send_query_params(statement.encode(), None)
+        link.pipeline_sync()
+        while len(found) <= len(statements):
+            if result := link.get_result():
+                state = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+                found.append(state.decode() if state else psycopg.pq.ExecStatus(result.status).name)
+        link.exit_pipeline_mode()
+        return found[:-1]
+
+    def inserts(first, count):
+        return [f"INSERT INTO t VALUES ({id}, 1)" if id % 50 else f"INSERT INTO u VALUES ({id})" for id in range(first, first + count)]
+
+    duplicate, invalid = "INSERT INTO t VALUES (-1, 1), (0, 1)", "INSERT INTO t VALUES (-2, NULL)"
+    for before in ([], ["BEGIN"], inserts(1, 3), inserts(1, 600), ["BEGIN", *inserts(1, 3), "SAVEPOINT s"]):
+        for after in ([], inserts(1000, 600), [invalid], [duplicate], ["SAVEPOINT s", "COMMIT"], ["DELETE FROM t"], ["TABLE t"]):
+            found = outcomes([*before, duplicate, *after])
+            assert found == ["COMMAND_OK"] * len(before) + ["23505"] + ["PIPELINE_ABORTED"] * len(after), (before[:5], after[:2], found)
+            db.execute("ROLLBACK")
+    assert outcomes([*inserts(1, 3), invalid, duplicate])[2:] == ["COMMAND_OK", "23502", "PIPELINE_ABORTED"]
+    assert outcomes(["BEGIN", *inserts(1, 3), "SAVEPOINT s", *inserts(4, 3), duplicate, *inserts(7, 3)])[8] == "23505"
+    assert set(outcomes(["ROLLBACK TO s", *inserts(7, 3), "COMMIT"])) == {"COMMAND_OK"}
+    assert db.execute("SELECT array_agg(id ORDER BY id), sum(n) FROM t").fetchall() == [([0, 1, 2, 3, 7, 8, 9], 6)]
+
+
 def conflict_tells_hidden_key():
     """The token is Eve's. She sees the row 1, and another connection writes the row 2, which is hidden from her."""
     db, other = connect(), connect(password="the root token")

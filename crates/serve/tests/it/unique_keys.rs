@@ -162,6 +162,11 @@ async fn a_confined_token_may_leave_columns_out_and_is_told_no_value() {
     administrator.gets("TABLE claims", "1,ann 2,NULL 3,ann").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_fails_at_the_insert_that_has_the_duplicate() {
+    crate::postgres::psycopg_passes("pipelined_duplicates").await;
+}
+
 /// Too many combinations for lookups.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scan_finds_the_one_key_at_either_end_of_many() {
