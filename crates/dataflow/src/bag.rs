@@ -48,6 +48,14 @@ pub struct Bag {
 /// A row of a bag, and by how much its count changed.
 pub type Change<'a> = (Vnode, &'a [u8], i64);
 
+/// What one step has done to a bag.
+pub struct Received<'a> {
+    /// Its net changes, in order.
+    pub changes: Vec<Change<'a>>,
+    /// The changed rows whose counts are below zero or were so before, each with its new count.
+    pub negative: Vec<Change<'a>>,
+}
+
 impl Bag {
     pub fn new(types: &[Type], key: Option<&[usize]>, layout: Option<IndexLayout>, placement: Placement) -> Self {
         let placer = Placer::new(types, layout.as_ref().map(|layout| &layout.key[..]).or(key), placement);
@@ -69,8 +77,7 @@ impl Bag {
         }
     }
 
-    /// Returns the step's net changes, in order.
-    pub fn receive<'a>(&self, tables: Tables, records: &[Record<'a>]) -> Vec<Change<'a>> {
+    pub fn receive<'a>(&self, tables: Tables, records: &[Record<'a>]) -> Received<'a> {
         let read = |&Record { vnode, mut bytes }: &Record<'a>| {
             let count = varint::take_signed(&mut bytes).expect("a record starts with its count");
             (vnode, bytes, count)
@@ -86,27 +93,44 @@ impl Bag {
         });
         changes.retain(|(_, _, count)| *count != 0);
 
-        if let Some(layout) = &self.layout {
-            file_by_key(layout, tables, &changes);
-            return changes;
-        }
-        let mut rows = tables.map(0);
-        for changes in changes.chunks(rows.prefetch_keys()) {
-            let keys: Vec<_> = changes.iter().map(|(vnode, row, _)| Key::new(*vnode, row)).collect();
-            rows.prefetch(&keys);
-            for (key, (_, _, change)) in keys.into_iter().zip(changes) {
-                rows.update(key, |old, new| {
-                    let count = counts::add(old.map_or(0, count_of), *change);
-                    varint::put_signed(new, count);
-                    if count == 0 { Update::Remove } else { Update::Put }
-                });
+        let mut negative = Vec::new();
+        let add = |old: i64, &(vnode, row, change): &Change<'a>| {
+            let new = counts::add(old, change);
+            if old < 0 || new < 0 {
+                negative.push((vnode, row, new));
             }
+            new
+        };
+        match &self.layout {
+            Some(layout) => file_by_key(layout, tables, &changes, add),
+            None => file_by_row(tables, &changes, add),
         }
-        changes
+        Received { changes, negative }
     }
 }
 
-fn file_by_key(layout: &IndexLayout, tables: Tables, changes: &[Change]) {
+/// `add` gives a row's new count, from its old one and its change.
+fn file_by_row<'a>(tables: Tables, changes: &[Change<'a>], mut add: impl FnMut(i64, &Change<'a>) -> i64) {
+    let mut rows = tables.map(0);
+    for changes in changes.chunks(rows.prefetch_keys()) {
+        let keys: Vec<_> = changes.iter().map(|(vnode, row, _)| Key::new(*vnode, row)).collect();
+        rows.prefetch(&keys);
+        for (key, change) in keys.into_iter().zip(changes) {
+            rows.update(key, |old, new| {
+                let count = add(old.map_or(0, count_of), change);
+                varint::put_signed(new, count);
+                if count == 0 { Update::Remove } else { Update::Put }
+            });
+        }
+    }
+}
+
+fn file_by_key<'a>(
+    layout: &IndexLayout,
+    tables: Tables,
+    changes: &[Change<'a>],
+    mut add: impl FnMut(i64, &Change<'a>) -> i64,
+) {
     let (mut key_bytes, mut ends, mut entry) = (Vec::new(), Vec::new(), Vec::new());
     let keys_at_once = tables.index(0).prefetch_keys();
     for changes in changes.chunks(keys_at_once) {
@@ -122,11 +146,11 @@ fn file_by_key(layout: &IndexLayout, tables: Tables, changes: &[Change]) {
         // It is open for a few keys at a time, so that lookups on another thread get their turn.
         let mut index = tables.index(0);
         index.prefetch(&keys);
-        for (key, (_, row, change)) in keys.into_iter().zip(changes) {
+        for (key, change @ (_, row, count)) in keys.into_iter().zip(changes) {
             entry.clear();
             layout.write_entry(row, &mut entry);
             // The index's counts wrap around, so this adds again to find out whether that one did.
-            counts::add(index.add(key, &entry, *change).wrapping_sub(*change), *change);
+            add(index.add(key, &entry, *count).wrapping_sub(*count), change);
         }
     }
 }

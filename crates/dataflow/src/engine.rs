@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_operators::sizes::Sizes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Meter, Next, Watchdog};
 use freshet_protocol::fork::{Fork, ForkCause};
@@ -24,6 +25,7 @@ use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::blame::{LaneWatchdog, Limits, thread_cpu_time};
+use crate::call_order::CallOrder;
 use crate::lane::{Lane, room_beside};
 use crate::lean_catalog::LeanCatalog;
 use crate::shared_sources::SharedSources;
@@ -49,7 +51,8 @@ pub struct Dataflow {
     /// The team whose part of the catalog it computes.
     team: TeamId,
     catalog: LeanCatalog,
-    lanes: Vec<Lane>,
+    pub(crate) lanes: Vec<Lane>,
+    order: CallOrder,
     /// A thread for each lane but the first.
     pool: Option<ThreadPool>,
     /// The last reading. Taking one visits every node, which an idle worker need not do.
@@ -78,6 +81,7 @@ impl Dataflow {
             team: TeamId::default(),
             catalog: LeanCatalog::default(),
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
+            order: CallOrder::default(),
             pool,
             meter: Meter::default(),
             memory_budget,
@@ -108,6 +112,11 @@ impl Dataflow {
         for lane in &mut self.lanes {
             lane.fuel = fuel;
         }
+    }
+
+    /// For tests: has its operators work with other sizes of shards and chunks than usual.
+    pub fn set_sizes(&mut self, sizes: Sizes) {
+        self.lanes.iter_mut().for_each(|lane| lane.sizes = sizes);
     }
 
     /// Lets state that would take the engine past `budget` bytes go to sorted runs, which it reads through `reader`.
@@ -190,7 +199,7 @@ impl Dataflow {
             |view: &_| circuit.sinks.contains_key(view) && (!is_fork || circuit.wiring.serves_others_than(&[*view]));
         let costly = self.costly.take().filter(may_fork);
         steps.extend(costly.map(|view| Err(Halt::Costly(Fork { views: vec![view], cause: ForkCause::Cpu }))));
-        let step = join_steps(steps);
+        let step = join_steps(steps).inspect(|next| self.order.advance(epoch, next));
         match step {
             Ok(_) if self.lanes[0].is_open(epoch) => {}
             Ok(_) => self.shared_sources.finish(&mut self.lanes, epoch),
@@ -280,6 +289,7 @@ fn join_steps(steps: Vec<Result<Next, Halt>>) -> Result<Next, Halt> {
 
 impl Engine for Dataflow {
     fn restart(&mut self, layout: Layout, keep: &[Vnode]) {
+        self.order = CallOrder::after(layout.checkpoint);
         self.shared_sources.withdraw_all();
         if let Some(limits) = &self.lanes[0].limits {
             limits.interrupted.store(false, Relaxed);
@@ -304,6 +314,7 @@ impl Engine for Dataflow {
 
     fn begin(&mut self, work: &Work, step: Step, slices: Vec<Bytes>) -> Result<Next, Halt> {
         assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
+        self.order.begin(work, step);
         if self.catalog.follow(work.built, &self.team)? {
             self.share_catalog();
         }
@@ -327,6 +338,7 @@ impl Engine for Dataflow {
     }
 
     fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: Vec<Bytes>) -> Result<Next, Halt> {
+        self.order.resume(epoch, stage);
         self.run_stage(epoch, payloads.iter().map(Bytes::len).sum(), |_, lane| {
             reading(|| lane.resume(epoch, stage.0.into(), &payloads))?
         })

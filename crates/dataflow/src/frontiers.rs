@@ -96,6 +96,11 @@ impl CircuitFrontiers {
         })
     }
 
+    /// Whether any input of a vertex has a frontier, behind which it may forget.
+    pub fn has_any(&self, vertex: usize) -> bool {
+        self.by_vertex.contains_key(&vertex)
+    }
+
     /// The check of what a vertex emits in this epoch, if it has one.
     pub fn overdue(&self, vertex: usize, flight: &Flight) -> Option<Overdue> {
         let promised = self.promised.get(&vertex)?.iter();

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
+use freshet_operators::sizes::Sizes;
 use freshet_plan::{Relation, TeamCatalog};
 use freshet_protocol::engine::{Halt, Layout, Next};
 use freshet_protocol::fork::{Fork, ForkCause};
@@ -54,6 +55,7 @@ pub struct Lane {
     pub stopped: BTreeMap<ViewId, Failure>,
     /// For each stage of a step.
     pub fuel: Fuel,
+    pub sizes: Sizes,
     /// The memory of state and history, when it was last measured.
     pub held: u64,
     /// Something may have changed since the meter was read.
@@ -275,7 +277,8 @@ impl Lane {
         let account = std::mem::take(&mut flight.account);
         self.probe.reset();
         let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room, &self.probe);
-        let work = || catch_unwind(AssertUnwindSafe(|| task(&mut run, &mut self.state, &mut self.history)));
+        let sized = || self.sizes.apply(|| task(&mut run, &mut self.state, &mut self.history));
+        let work = || catch_unwind(AssertUnwindSafe(sized));
         let outcome = match &self.limits {
             Some(limits) => {
                 let (outcome, account) =

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, DictionaryArray};
 use arrow::datatypes::UInt32Type;
+use freshet_operators::sizes::Size;
 use freshet_plan::Type;
 use freshet_rows::Codec;
 use freshet_rowstore::{decode, split, unread};
@@ -17,7 +18,7 @@ use crate::interner::Interner;
 use crate::kernel::Plan;
 
 /// A column is coded for as long as it has no more values than this, and they have no more bytes.
-const DICTIONARY_VALUES_MAX: usize = 1024;
+const DICTIONARY_VALUES_MAX: Size = Size::new(1024);
 const DICTIONARY_BYTES_MAX: usize = 64 * 1024;
 const UNKNOWN: u32 = u32::MAX;
 
@@ -71,7 +72,7 @@ impl Dictionary {
         let mut codes = Vec::with_capacity(fields.len());
         for fields in fields.chunks(64) {
             self.values.add_codes(fields, &mut codes);
-            if self.values.len() > DICTIONARY_VALUES_MAX || self.values.bytes() > DICTIONARY_BYTES_MAX {
+            if self.values.len() > DICTIONARY_VALUES_MAX.get() || self.values.bytes() > DICTIONARY_BYTES_MAX {
                 return None;
             }
         }

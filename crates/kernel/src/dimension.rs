@@ -3,10 +3,11 @@
 //! In each epoch, shards begin to follow rows first, then rows are edited, and then shards stop following. So a shard has
 //! every row that its facts reach before the epoch or after it, in both versions.
 
+use freshet_operators::sizes::BATCH_ROWS;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, counts};
 use freshet_plan::{NodeId, Type};
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, varint, vnode_of};
+use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, varint, vnode_of};
 use freshet_rowstore::decode;
 use freshet_state::{Index, Key, Map};
 
@@ -192,7 +193,7 @@ impl Dimension {
         let Lookup { output, position, path, children } = lookup;
         while !events.is_empty() {
             let size = |event: &Event| event.old.len() + event.new.len();
-            let events = crate::batches::take_batch(&mut events, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
+            let events = crate::batches::take_batch(&mut events, BATCH_ROWS.get(), BATCH_BYTES_MAX, size);
             // Only the versions that exist are decoded.
             let mut versions = Vec::with_capacity(events.len());
             let mut place = |row| (!<[u8]>::is_empty(row)).then(|| (versions.len(), versions.push(row)).0);
@@ -301,7 +302,7 @@ impl Operator for Dimension {
             }
         }
         self.follow((&rows, &mut followers), numbers, &coming, out)?;
-        for edits in net(changes).chunks(BATCH_ROWS_MAX) {
+        for edits in net(changes).chunks(BATCH_ROWS.get()) {
             self.edit((&mut rows, &followers), numbers, edits, out)?;
             out.work(&[])?;
         }

@@ -4,6 +4,7 @@
 
 use arrow::array::ArrayRef;
 use arrow::compute::take;
+use freshet_operators::sizes::Size;
 use freshet_operators::{Emit, OverBudget, counts};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec};
@@ -16,7 +17,7 @@ use crate::readers::{ReaderSets, Readers};
 use crate::shards::{Shards, copies_of};
 
 /// A batch is cut so that its columns would take no more than this if a reader copied out all its dimension values.
-const JOINED_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
+const JOINED_BYTES_MAX: Size = Size::new(8 * BATCH_BYTES_MAX);
 
 /// Facts that are joined together.
 pub struct Chunk<'a> {
@@ -148,13 +149,13 @@ impl Shards<'_> {
 
 fn emit(joined: Batch, cache: &Cache, slots: &[Vec<u32>], out: &mut dyn Emit) -> Result<(), OverBudget> {
     let paths = || cache.paths.iter().zip(slots).filter(|(_, slots)| !slots.is_empty());
-    if paths().map(|(path, _)| path.widest).sum::<usize>() * joined.len() <= JOINED_BYTES_MAX {
+    if paths().map(|(path, _)| path.widest).sum::<usize>() * joined.len() <= JOINED_BYTES_MAX.get() {
         return out.emit(0, joined);
     }
     let (mut start, mut bytes) = (0, 0);
     for row in 0..joined.len() {
         bytes += paths().map(|(path, slots)| path.row_bytes(slots[row])).sum::<usize>();
-        if bytes >= JOINED_BYTES_MAX || row + 1 == joined.len() {
+        if bytes >= JOINED_BYTES_MAX.get() || row + 1 == joined.len() {
             out.emit(0, joined.slice(start..row + 1))?;
             (start, bytes) = (row + 1, 0);
         }

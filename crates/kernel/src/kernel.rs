@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
+use freshet_operators::sizes::{BATCH_ROWS, Size};
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, StoredInput, Wake, counts};
 use freshet_protocol::step::Fuel;
 use freshet_protocol::{Deadline, Vnode};
@@ -25,11 +26,11 @@ use crate::shards::{IndexedFacts, Shards, slot};
 use crate::watch::Interests;
 
 /// The edits of several shards are replayed together while their facts take less than this. That bounds the list of facts.
-const REPLAYED_BYTES_MAX: u64 = 32 << 20;
+const REPLAYED_BYTES_MAX: Size = Size::new(32 << 20);
 /// So many edits of one path are compared and replayed together.
-const EDITS_MAX: usize = 4 * BATCH_ROWS_MAX;
+const EDITS_MAX: Size = Size::new(4 * BATCH_ROWS_MAX);
 /// Changes of retractable facts are joined together up to about this size.
-const CHANGED_BYTES_MAX: usize = 1 << 20;
+const CHANGED_BYTES_MAX: Size = Size::new(1 << 20);
 /// About what is read from disk for one fact, if the others of its page are not replayed.
 const SPILLED_FACT_BYTES: usize = 4096;
 
@@ -114,7 +115,7 @@ impl Shards<'_> {
         while !rest.is_empty() {
             let next =
                 || Some(Update { shard, key: varint::take_bytes(&mut rest)?, row: varint::take_bytes(&mut rest)? });
-            let copies: Vec<Update> = std::iter::from_fn(next).take(BATCH_ROWS_MAX).collect();
+            let copies: Vec<Update> = std::iter::from_fn(next).take(BATCH_ROWS.get()).collect();
             out.has_read(copies.len(), 0);
             self.referrers.link(parent, &[child], &copies, copies.iter().map(|copy| copy.row).collect(), &[1]);
         }
@@ -220,7 +221,7 @@ impl Shards<'_> {
         let mut heavy: Vec<(u32, usize)> = keys.zip(0..).filter(|(key, _)| *key != 0).collect();
         heavy.sort_unstable();
         let by_key = Vec::from_iter(heavy.chunk_by(|a, b| a.0 == b.0));
-        let mut batches = Vec::from_iter(by_key.chunks(BATCH_ROWS_MAX));
+        let mut batches = Vec::from_iter(by_key.chunks(BATCH_ROWS.get()));
         while let Some(batch) = batches.pop().filter(|_| out.has_fuel()) {
             let mut positions = Vec::from_iter(batch.iter().copied().flatten().map(|(_, at)| *at));
             positions.sort_unstable();
@@ -247,7 +248,7 @@ impl Shards<'_> {
         let (Record { vnode: shard, bytes }, size) = (records[0], |record: &Record| record.bytes.len());
         match phase(&records[0]) {
             (tag @ (tag::LOAD | tag::DROP), path) => {
-                let records = take_batch(&mut records, BATCH_ROWS_MAX, BATCH_BYTES_MAX, size);
+                let records = take_batch(&mut records, BATCH_ROWS.get(), BATCH_BYTES_MAX, size);
                 // No fact reaches these copies at the moment.
                 let copies = updates(records);
                 let (rows, children) =
@@ -263,10 +264,10 @@ impl Shards<'_> {
                 self.edit_some(path, &begun.collect::<Vec<_>>(), from, out).map(|_| 1)
             }
             (tag::EDIT, path) => {
-                let records = take_batch(&mut records, EDITS_MAX, BATCH_BYTES_MAX, size);
+                let records = take_batch(&mut records, EDITS_MAX.get(), BATCH_BYTES_MAX, size);
                 let (mut len, mut fact_bytes) = (0, 0);
                 for of_shard in records.chunk_by(|a, b| a.vnode == b.vnode) {
-                    if fact_bytes < REPLAYED_BYTES_MAX {
+                    if fact_bytes < REPLAYED_BYTES_MAX.get() as u64 {
                         fact_bytes += self.stored.facts.size(of_shard[0].vnode);
                         len += of_shard.len();
                     }
@@ -275,7 +276,7 @@ impl Shards<'_> {
             }
             (tag::BLOCK, _) => self.append(shard, Block::read(&bytes[1..]), out).map(|()| 1),
             (tag::CHANGES, _) => {
-                let records = take_batch(&mut records, usize::MAX, CHANGED_BYTES_MAX, size);
+                let records = take_batch(&mut records, usize::MAX, CHANGED_BYTES_MAX.get(), size);
                 let changes = records.iter().flat_map(|record| FactChange::read(record.vnode, &record.bytes[1..]));
                 self.change(&changes.collect::<Vec<_>>(), out).map(|()| records.len())
             }

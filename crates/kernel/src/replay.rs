@@ -3,6 +3,7 @@
 //! Paths change one at a time, while all others stand still. So the replays add up to exactly the change of the join, however
 //! many dimensions are edited in one epoch.
 
+use freshet_operators::sizes::Size;
 use freshet_operators::{Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rows::BATCH_BYTES_MAX;
@@ -16,10 +17,10 @@ use crate::readers::ReaderSets;
 use crate::shards::{Referrers, Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
-const CHUNK_FACTS_MAX: usize = 16 * 1024;
-const SPILLED_CHUNK_FACTS_MAX: usize = 2048;
+const CHUNK_FACTS_MAX: Size = Size::new(16 * 1024);
+const SPILLED_CHUNK_FACTS_MAX: Size = Size::new(2048);
 /// Fewer facts than this are not worth a chunk of their own.
-const SEPARATE_FACTS_MIN: usize = 128;
+const SEPARATE_FACTS_MIN: Size = Size::new(128);
 
 /// A fact to replay, and the position of the set of readers for which it is retracted. It is added for the next set.
 #[derive(Clone, Copy)]
@@ -199,7 +200,7 @@ impl Shards<'_> {
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
         found.chunk_by_mut(|a, b| a.shard == b.shard).for_each(sort_by_id);
-        let chunk_facts = if self.have_spilled { SPILLED_CHUNK_FACTS_MAX } else { CHUNK_FACTS_MAX };
+        let chunk_facts = if self.have_spilled { SPILLED_CHUNK_FACTS_MAX.get() } else { CHUNK_FACTS_MAX.get() };
         // Each step lists the facts anew, so it must get through a fair part of them.
         let chunk_facts = chunk_facts.min((out.fuel().rows as usize).max(found.len() / 4 + 1));
         for (number, found) in found.chunks_mut(chunk_facts).enumerate() {
@@ -213,7 +214,8 @@ impl Shards<'_> {
             }
             let mut rest = &found[..];
             while !rest.is_empty() {
-                let concern = rest.get(SEPARATE_FACTS_MIN).filter(|_| is_window).map_or(u32::MAX, |fact| fact.concern);
+                let concern =
+                    rest.get(SEPARATE_FACTS_MIN.get()).filter(|_| is_window).map_or(u32::MAX, |fact| fact.concern);
                 let part = rest.split_off(..rest.partition_point(|fact| fact.concern <= concern));
                 self.replay_chunk(part.expect("it is within the rest"), sets, edited, out)?;
             }

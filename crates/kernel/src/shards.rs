@@ -5,6 +5,7 @@ use std::cell::RefCell;
 
 use arrow::array::ArrayRef;
 use freshet_operators::Emit;
+use freshet_operators::sizes::Size;
 use freshet_protocol::Vnode;
 use freshet_rowstore::{Postings, Presence, Ranges, RowId, decode};
 use freshet_state::{Bag, Key, Map, PREFETCH_KEYS, Tables};
@@ -18,7 +19,7 @@ use crate::registry::PlanChange;
 use crate::store::Store;
 
 /// The size that a kernel's cache may reach while memory is plentiful.
-const CACHE_BYTES_MAX: usize = 4 << 20;
+const CACHE_BYTES_MAX: Size = Size::new(4 << 20);
 
 /// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
 /// order.
@@ -180,7 +181,7 @@ impl<'a> Shards<'a> {
         (cache, cells): (&'a RefCell<Cache>, &'a RefCell<Cells>),
         tables: Tables<'a>,
     ) -> Self {
-        let cache_bytes_max = CACHE_BYTES_MAX.min(tables.cache_room() / 2);
+        let cache_bytes_max = CACHE_BYTES_MAX.get().min(tables.cache_room() / 2);
         cells.borrow_mut().bytes_max = tables.cache_room() - cache_bytes_max;
         Self {
             plan,

@@ -20,6 +20,7 @@ mod records;
 mod select;
 mod series;
 mod simple;
+pub mod sizes;
 mod sorting;
 mod star;
 mod stored;

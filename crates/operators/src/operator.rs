@@ -97,6 +97,12 @@ pub trait Emit: Errors {
         freshet_rows::BATCH_ROWS_MAX
     }
 
+    /// A receiving half has found that its input has retracted a row which it had not added. That is a bug in an earlier
+    /// operator, so its views are stopped once this call has returned.
+    fn has_lost_unknown_row(&mut self) {
+        panic!("a row was retracted without having been added");
+    }
+
     /// A receiving half has read this much of its state, beside the rows that it emits. Work in proportion to that is never
     /// held against its views.
     fn has_read(&mut self, _rows: usize, _bytes: usize) {}

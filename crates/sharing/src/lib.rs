@@ -37,7 +37,8 @@ pub use explain::{Describe, explain, explain_with};
 pub use pools::{Unplannable, update_teams};
 pub use resume::{Resumable, lacks_kept, source_behind_reader};
 pub use teams::{
-    Organizer, Regrouping, TEAMS_FROM_WORKERS, adopt_forks, has_caught_up, move_views, unadopted_forks, views_served_by,
+    Organizer, Regrouping, TEAMS_FROM_WORKERS, adopt_forks, goes_by_arrival, has_caught_up, move_views,
+    unadopted_forks, views_served_by,
 };
 pub use update::{can_merge_stores, update, update_resuming};
 

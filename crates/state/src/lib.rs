@@ -15,6 +15,7 @@ mod backlog;
 mod bag;
 mod cold;
 mod compaction;
+mod comparison;
 mod copy;
 mod disk;
 mod entries;

@@ -42,6 +42,8 @@ use crate::unfinished::pace::Pace;
 type Reason = (&'static str, &'static str);
 
 const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bug, which a worker has logged");
+pub const NEVER_ADDED: Reason =
+    ("internal_error", "the view, or one that it reads, has lost a row that it never had, so a bug has made it wrong");
 pub const TOO_MANY_ROWS: Reason = ("numeric_value_out_of_range", "the query makes more rows than a bigint can count");
 pub const ENDLESS: Reason =
     ("cpu_limit_exceeded", "one step of the view, or of one that it reads, neither ended nor could be interrupted");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Next};
+use freshet_protocol::engine::{BEGUN_EPOCHS_MAX, Engine, Halt, Layout, Load, Next};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::kept::Restore;
 use freshet_protocol::results::Failure;
@@ -21,10 +21,9 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::keep::Keep;
 use super::log::Log;
+use super::reload;
 use super::transcript::Call;
-use crate::Dataflow;
-
-const OPEN_EPOCHS_MAX: usize = 4;
+use crate::{Dataflow, Sizes};
 
 pub struct Cluster {
     /// By rank.
@@ -43,6 +42,8 @@ pub struct Cluster {
     whole_checkpoint: Option<WholeCheckpoint>,
     /// Whether epochs run in steps of a few rows.
     pub has_tiny_fuel: bool,
+    /// If so, each member draws its sizes in each generation, down to this, and each rollback is compared with a reload.
+    pub least_size: Option<usize>,
     /// Of the checkpoint, oldest first.
     sections: BTreeMap<Vnode, Vec<Bytes>>,
     begun: Epoch,
@@ -99,6 +100,7 @@ impl Cluster {
             checkpoint,
             whole_checkpoint: None,
             has_tiny_fuel: false,
+            least_size: None,
             sections,
             begun,
             open,
@@ -136,7 +138,8 @@ impl Cluster {
             let waits = (next.catalog, next.built, next.is_restoring())
                 != (previous.catalog, previous.built, previous.is_restoring())
                 || next.builds_on_finished_epochs();
-            choices.extend((self.open.len() < if waits { 1 } else { OPEN_EPOCHS_MAX }).then_some(None));
+            let overlap = if waits { 1 } else { BEGUN_EPOCHS_MAX as u64 };
+            choices.extend((self.begun.0 - self.done().0 < overlap).then_some(None));
         }
         let result = match choices.choose(&mut self.rng) {
             Some(Some(index)) if self.open[*index].stage == Stage(0) => self.begin_step(log, *index),
@@ -336,7 +339,7 @@ impl Cluster {
         }
         self.checkpoint = upto;
         for (engine, preloads) in self.engines.iter_mut().zip(&self.preloads) {
-            preloads.iter().for_each(|vnode| load(&self.sections, engine, *vnode, older.get(vnode).map_or(0, |n| *n)));
+            load(&self.sections, engine, preloads.iter().map(|vnode| (*vnode, older.get(vnode).map_or(0, |n| *n))));
         }
     }
 
@@ -360,11 +363,9 @@ impl Cluster {
         let owners = self.regroup(&mut members, count);
         self.preloads = standing;
         self.preloads.resize(members.len(), BTreeSet::new());
-        for vnode in Vnode::all().filter(|vnode| owners[vnode.index()] != self.owners[vnode.index()]) {
-            let successor = owners[vnode.index()].index();
-            if self.preloads[successor].insert(vnode) {
-                load(&self.sections, &mut members[successor].0, vnode, 0);
-            }
+        for (((engine, _), preloads), rank) in members.iter_mut().zip(&mut self.preloads).zip((0..).map(Rank)) {
+            let gains = Vnode::all().filter(|it| owners[it.index()] == rank && self.owners[it.index()] != rank);
+            load(&self.sections, engine, gains.filter(|vnode| preloads.insert(*vnode)).map(|vnode| (vnode, 0)));
         }
         self.engines = members.into_iter().map(|(engine, _)| engine).collect();
 
@@ -398,16 +399,7 @@ impl Cluster {
         while members.len() < count {
             let threads = if self.rng.random_bool(0.1) { 2 } else { 1 };
             let spare = self.spares.pop_if(|_| self.rng.random_bool(0.7));
-            let mut engine = spare.unwrap_or_else(|| {
-                let mut engine = Dataflow::new(threads, self.budget);
-                if let Some(store) = &self.store {
-                    engine.spill_beyond(0, Arc::new(store.clone()));
-                }
-                match self.supervision {
-                    Some((cpu_limit, step)) => engine.supervised_in_steps(cpu_limit, step),
-                    None => engine,
-                }
-            });
+            let mut engine = spare.unwrap_or_else(|| self.new_engine(threads));
             let (owners, stopped, built) = (vec![Rank(0); VNODES].into(), Vec::new(), self.catalog);
             engine.restart(
                 Layout {
@@ -434,6 +426,35 @@ impl Cluster {
         owners.into()
     }
 
+    fn new_engine(&self, threads: usize) -> Dataflow {
+        let mut engine = Dataflow::new(threads, self.budget);
+        if let Some(store) = &self.store {
+            engine.spill_beyond(0, Arc::new(store.clone()));
+        }
+        match self.supervision {
+            Some((cpu_limit, step)) => engine.supervised_in_steps(cpu_limit, step),
+            None => engine,
+        }
+    }
+
+    /// Gives each member other sizes of shards and chunks, if they are drawn at all.
+    pub fn draw_sizes(&mut self) {
+        let Some(least) = self.least_size else { return };
+        self.engines.iter_mut().for_each(|engine| engine.set_sizes(Sizes::Drawn { seed: self.rng.random(), least }));
+    }
+
+    /// The member has been restarted with this layout, and has kept these vnodes.
+    fn compare_with_reload(&self, member: &mut Dataflow, mut layout: Layout, kept: &BTreeSet<Vnode>) {
+        let is_compared = |vnode: Vnode| kept.contains(&vnode) && self.owners[vnode.index()] == layout.me;
+        let owners = Vnode::all().map(|vnode| Rank(if is_compared(vnode) { 0 } else { 1 }));
+        (layout.owners, layout.me, layout.members) = (owners.collect(), Rank(0), 2);
+        let vnodes = Vec::from_iter(owned(&layout.owners, layout.me).filter(|vnode| kept.contains(vnode)));
+        let mut reloaded = self.new_engine(1);
+        reloaded.restart(layout, &[]);
+        load(&self.sections, &mut reloaded, vnodes.into_iter().map(|vnode| (vnode, 0)));
+        reload::assert_same_state(member, &mut reloaded, self.checkpoint);
+    }
+
     fn start(&mut self, log: &Log, members: Vec<Member>, owners: Owners) {
         (self.owners, self.begun) = (owners, self.checkpoint.whole_epoch());
         self.open.clear();
@@ -457,15 +478,19 @@ impl Cluster {
                 forked_for: Vec::new(),
                 built: if self.checkpoint.is_end() { log.epochs[at].ready() } else { log.epochs[at].built },
             };
-            engine.restart(layout, &keep);
+            engine.restart(layout.clone(), &keep);
             let kept = BTreeSet::from_iter(keep);
+            if self.least_size.is_some() && !kept.is_empty() {
+                self.compare_with_reload(&mut engine, layout, &kept);
+            }
             missing.push(&mine - &kept);
             self.preloads.push(&kept - &mine);
             self.engines.push(engine);
         }
+        self.draw_sizes();
         self.set_catalog(log, log.epochs[at].catalog.version);
         for (engine, missing) in self.engines.iter_mut().zip(missing) {
-            missing.into_iter().for_each(|vnode| load(&self.sections, engine, vnode, 0));
+            load(&self.sections, engine, missing.into_iter().map(|vnode| (vnode, 0)));
             if self.rng.random_bool(0.5) {
                 engine.forget(self.checkpoint);
                 engine.meter();
@@ -480,12 +505,13 @@ fn record(calls: &mut Option<Vec<(Rank, Call)>>, rank: Rank, call: impl FnOnce()
     }
 }
 
-/// Loads all but the first `loaded` of a vnode's sections.
-fn load(sections: &BTreeMap<Vnode, Vec<Bytes>>, engine: &mut Dataflow, vnode: Vnode, loaded: usize) {
-    let sections = sections.get(&vnode).map_or(&[][..], |sections| &sections[loaded..]);
-    engine
-        .load(&[Load { vnode, fresh: loaded == 0, sections: sections.to_vec() }])
-        .expect("they were saved by an engine");
+/// Each vnode comes with how many of its sections the engine has already.
+fn load(sections: &BTreeMap<Vnode, Vec<Bytes>>, engine: &mut Dataflow, vnodes: impl Iterator<Item = (Vnode, usize)>) {
+    let rest = |(vnode, loaded): (Vnode, usize)| {
+        let sections = sections.get(&vnode).map_or(&[][..], |sections| &sections[loaded..]);
+        Load { vnode, fresh: loaded == 0, sections: sections.to_vec() }
+    };
+    engine.load(&Vec::from_iter(vnodes.map(rest))).expect("they were saved by an engine");
 }
 
 fn owned(owners: &Owners, rank: Rank) -> impl Iterator<Item = Vnode> {

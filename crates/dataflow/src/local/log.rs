@@ -170,6 +170,21 @@ impl Log {
         self.last()
     }
 
+    /// Makes a run of the last so many epochs. The first gets the input of all, and only the last moves time and watermarks on.
+    pub fn fold(&mut self, epochs: usize) {
+        let start = self.epochs.len() - epochs;
+        let (first, later) = self.epochs[start..].split_first_mut().expect("a run has an epoch");
+        for (position, work) in later.iter_mut().enumerate() {
+            assert!(work.catalog == first.catalog && first.build.is_none(), "a run has one catalog, and no backfill");
+            let rows = first.inputs.last().map_or(0, |last| last.position + u64::from(last.slice.rows));
+            first.inputs.extend(work.inputs.drain(..).map(|input| Input { position: rows + input.position, ..input }));
+            (first.quiet, work.quiet) = (first.inputs.is_empty(), true);
+            if position + 2 < epochs {
+                (work.time, work.watermarks) = (first.time, first.watermarks.clone());
+            }
+        }
+    }
+
     pub fn settle(&mut self) -> Epoch {
         self.seal();
         while self.is_building() {

@@ -11,6 +11,9 @@
 mod cluster;
 mod keep;
 mod log;
+mod reload;
+#[cfg(test)]
+mod tests_of_damage;
 mod transcript;
 
 use std::collections::BTreeMap;
@@ -79,9 +82,19 @@ impl Local {
     }
 
     /// [`Local::spilling`] for an odd seed, and [`Local::new`] for an even one. Half of each kind run [`Local::in_tiny_steps`].
+    /// All are [`Local::strict`].
     pub fn maybe_spilling(members: usize, seed: u64) -> Self {
         let local = if seed % 2 == 1 { Self::spilling(members, seed) } else { Self::new(members, seed) };
-        if matches!(seed % 4, 1 | 2) { local.in_tiny_steps() } else { local }
+        if matches!(seed % 4, 1 | 2) { local.in_tiny_steps() } else { local }.strict(1)
+    }
+
+    /// Has each member draw its [sizes](crate::Sizes) in each generation, down to `least_size`. It also panics unless a member
+    /// that has rolled back holds the same state as one that has loaded the checkpoint.
+    #[must_use]
+    pub fn strict(mut self, least_size: usize) -> Self {
+        self.cluster.least_size = Some(least_size);
+        self.cluster.draw_sizes();
+        self
     }
 
     /// Divides inputs, and gives operators fuel for only a few rows. [`Local::shake`] then also strikes between two steps.
@@ -149,6 +162,11 @@ impl Local {
         self.log.seal()
     }
 
+    /// Has the last so many epochs computed as one, as a busy fork does. They have one catalog and no backfill, and have not run.
+    pub fn skip(&mut self, epochs: usize) {
+        self.log.fold(epochs);
+    }
+
     /// Whether new views have yet to be completed by more epochs.
     pub fn is_building(&self) -> bool {
         self.log.is_building()
@@ -161,10 +179,8 @@ impl Local {
 
     /// Runs some of the sealed epochs' stages, and then one of: nothing, a checkpoint, a move, or a crash.
     pub fn shake(&mut self) {
-        let (log, members) = (&self.log, self.rng.random_range(1..=self.members_max));
-        for _ in 0..self.rng.random_range(0..24) {
-            self.cluster.step(log);
-        }
+        let (members, stages) = (self.rng.random_range(1..=self.members_max), self.rng.random_range(0..24));
+        self.run_stages(stages);
         if self.cluster.has_tiny_fuel {
             let steps = self.rng.random_range(0..4);
             self.checkpoint_after_steps(steps);
@@ -177,6 +193,13 @@ impl Local {
             3 => self.cluster.crash(log, members),
             _ if self.cluster.store.is_some() => self.cluster.checkpoint(),
             _ => {}
+        }
+    }
+
+    /// Runs so many stages of the sealed epochs, or all that are left.
+    pub fn run_stages(&mut self, stages: usize) {
+        for _ in 0..stages {
+            self.cluster.step(&self.log);
         }
     }
 

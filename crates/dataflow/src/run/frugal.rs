@@ -2,7 +2,8 @@
 //! makes much of each row needs little memory.
 
 use freshet_operators::OverBudget;
-use freshet_rows::{BATCH_ROWS_MAX, Batch};
+use freshet_operators::sizes::BATCH_ROWS;
+use freshet_rows::Batch;
 
 use super::Run;
 use crate::circuit::Role;
@@ -11,7 +12,7 @@ const FRUGAL_ROWS: usize = 64;
 
 impl Run<'_> {
     pub(super) fn batch_rows_max(&self) -> usize {
-        if self.layout.is_frugal { FRUGAL_ROWS } else { BATCH_ROWS_MAX }
+        if self.layout.is_frugal { FRUGAL_ROWS } else { BATCH_ROWS.get() }
     }
 
     /// Works on rows that were read from the input or from state.

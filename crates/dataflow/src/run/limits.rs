@@ -39,7 +39,7 @@ impl Run<'_> {
     }
 
     /// The views behind one output of a vertex, or any. If none reads it yet, those for which it is being built.
-    fn blame(&self, vertex: usize, output: Option<usize>) -> Vec<ViewId> {
+    pub(super) fn blame(&self, vertex: usize, output: Option<usize>) -> Vec<ViewId> {
         let outputs = output.iter().map(|output| *output as u32).collect();
         match self.circuit.wiring.culprit(&Site { vertex, outputs }) {
             Culprit::Views(views) => views,

@@ -4,8 +4,10 @@
 mod flight;
 mod frugal;
 mod limits;
+mod retractions;
 mod waiting;
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use arrow::array::ArrayRef;
@@ -25,6 +27,7 @@ use freshet_state::State;
 pub use self::flight::Flight;
 pub use self::limits::Room;
 use crate::backlog;
+use crate::bag::Received;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role, is_new_minute};
 use crate::clock;
@@ -61,6 +64,8 @@ pub struct Run<'a> {
     running: Option<(usize, Instant)>,
     /// What storing the records that were sent will cost, as far as that has not been charged.
     storing_nanos: u64,
+    /// The vertices that have lost a row which they never had.
+    unsound: BTreeSet<usize>,
 }
 
 impl<'a> Run<'a> {
@@ -72,7 +77,8 @@ impl<'a> Run<'a> {
         room: Room,
         probe: &'a Probe,
     ) -> Self {
-        Self { circuit, flight, layout, owned, room, probe, runaway: None, running: None, storing_nanos: 0 }
+        let (runaway, running, storing_nanos, unsound) = Default::default();
+        Self { circuit, flight, layout, owned, room, probe, runaway, running, storing_nanos, unsound }
     }
 
     pub fn stage(
@@ -149,6 +155,7 @@ impl<'a> Run<'a> {
             })?;
             self.probe.calm();
         }
+        self.check_retractions(stage, state)?;
         for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].stage == stage) {
             let (time, leaps) = (self.flight.time, self.flight.leaps.clone());
             if is_opening && (self.flight.first || retention.is_due(self.flight.previous_time, time, &leaps)) {
@@ -288,7 +295,8 @@ impl<'a> Run<'a> {
                 Ok(())
             }
             Role::Bag(bag) => {
-                let changes = bag.receive(tables, records);
+                let Received { changes, negative } = bag.receive(tables, records);
+                self.note_negative_rows(vertex, &negative, state);
                 if let Some(view) = this.history.filter(|_| epoch > bag.silent_until && self.flight.is_undivided()) {
                     history.record(view, epoch, &changes);
                 }
@@ -554,6 +562,10 @@ impl Emit for Emitter<'_, '_> {
 
     fn batch_rows_max(&self) -> usize {
         self.run.batch_rows_max()
+    }
+
+    fn has_lost_unknown_row(&mut self) {
+        self.run.note_unknown_row(self.vertex);
     }
 
     fn has_read(&mut self, rows: usize, bytes: usize) {

@@ -5,6 +5,8 @@
 //! - [`queue`] has the records that operators have yet to work on.
 //! - [`changes`] has what the epoch has done to tables and views so far.
 //! - [`pace`] says which vertices may leave work for a later step.
+//!
+//! The rows whose counts are negative for the moment are here too: see `run/retractions.rs`.
 
 pub mod changes;
 pub mod pace;

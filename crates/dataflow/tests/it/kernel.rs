@@ -59,9 +59,8 @@ fn write_some(local: &mut Local, seed: u64, round: i64) {
 
 #[test]
 fn a_kernel_stays_exact_through_rollbacks_moves_spilling_and_changes_of_its_lookups() {
-    for seed in 0..2 {
+    for (seed, tested) in (0..).zip([Local::new(1, 0), Local::spilling(3, 1), Local::new(2, 2).strict(16)]) {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let tested = if seed == 0 { Local::new(1, seed) } else { Local::spilling(3, seed) };
         let mut both =
             [with_strategy(tested, Strategy::AlwaysKernel), with_strategy(Local::new(1, 0), Strategy::NeverKernel)];
         both.iter_mut().for_each(|local| local.define(TABLES));

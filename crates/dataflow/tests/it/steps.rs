@@ -1,6 +1,7 @@
 //! An epoch gives the same answers in many steps as in one, and nobody sees the state between two of them.
 
 use freshet_dataflow::local::Local;
+use freshet_plan::kernel::Strategy;
 use freshet_protocol::Vnode;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::{OnError, Question, Reply, Source};
@@ -9,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::Sql;
+use crate::kernel::with_strategy;
 
 /// In each of these, one change of `d` or of the first rows of `f` meets many rows.
 const QUERIES: [&str; 14] = [
@@ -28,18 +30,20 @@ const QUERIES: [&str; 14] = [
     "SELECT id, n FROM f, unnest(ARRAY[k, v, 7]) n",
 ];
 
+fn define_all(local: &mut Local) {
+    let views = QUERIES.iter().enumerate().map(|(n, query)| format!("CREATE MATERIALIZED VIEW v{n} AS {query};"));
+    let tables = "CREATE TABLE f (id INT PRIMARY KEY, k INT, v INT); CREATE TABLE d (k INT PRIMARY KEY, v INT);";
+    local.define(&(tables.to_owned() + &views.collect::<String>()));
+    local.settle();
+}
+
 #[test]
 fn every_operator_gives_the_same_rows_in_tiny_steps_through_faults() {
     for seed in 0..4 {
         let stepping = if seed % 2 == 0 { Local::new(3, seed) } else { Local::spilling(3, seed) };
         let (mut both, mut rng) = ([Local::new(1, 0), stepping.in_tiny_steps()], SmallRng::seed_from_u64(seed));
-        let views = QUERIES.iter().enumerate().map(|(n, query)| format!("CREATE MATERIALIZED VIEW v{n} AS {query};"));
-        let tables = "CREATE TABLE f (id INT PRIMARY KEY, k INT, v INT); CREATE TABLE d (k INT PRIMARY KEY, v INT);";
-        let (sql, mut checkpoints) = (tables.to_owned() + &views.collect::<String>(), 0);
-        for local in &mut both {
-            local.define(&sql);
-            local.settle();
-        }
+        let mut checkpoints = 0;
+        both.iter_mut().for_each(define_all);
         for epoch in 0..8 {
             let facts = Vec::from_iter((0..60).map(|_| [0..200, 0..3, 0..100].map(|range| rng.random_range(range))));
             let (edit, gone) = ([rng.random_range(0..3), rng.random_range(0..100)], rng.random_range(0..6));
@@ -62,6 +66,39 @@ fn every_operator_gives_the_same_rows_in_tiny_steps_through_faults() {
             }
         }
         assert!(checkpoints >= 4, "only {checkpoints} epochs had a checkpoint within them");
+    }
+}
+
+#[test]
+fn a_rollback_equals_a_reload_at_every_step() {
+    for (seed, strategy) in [(0, Strategy::NeverKernel), (1, Strategy::AlwaysKernel), (2, Strategy::AlwaysKernel)] {
+        let stepping = if seed < 2 { Local::new(2, seed) } else { Local::spilling(2, seed) };
+        let mut both = [Local::new(1, 0), with_strategy(stepping.in_tiny_steps().strict(1), strategy)];
+        let (mut rng, mut rollbacks) = (SmallRng::seed_from_u64(seed), 0);
+        both.iter_mut().for_each(define_all);
+        for epoch in 0..3 {
+            let facts = Vec::from_iter((0..20).map(|_| [0..50, 0..3, 0..100].map(|range| rng.random_range(range))));
+            let edits = [0, 1].map(|_| [rng.random_range(0..3), rng.random_range(0..10)]);
+            for local in &mut both {
+                local.insert("f", &facts);
+                local.insert("d", &edits);
+                local.seal();
+            }
+            let [plain, stepping] = &mut both;
+            // A generation begins with another round of the checkpoint's part, so it may take two steps to get further.
+            while stepping.checkpoint_after_steps(rng.random_range(1..=2)) {
+                stepping.run_stages(rng.random_range(1..20));
+                stepping.roll_back();
+                rollbacks += 1;
+            }
+            for (n, query) in QUERIES.iter().enumerate() {
+                let name = format!("v{n}");
+                assert_eq!(stepping.select(&name), plain.select(&name), "seed {seed}, epoch {epoch}: {query}");
+            }
+            stepping.checkpoint();
+        }
+        println!("{rollbacks}");
+        assert!(rollbacks >= 30, "only {rollbacks} steps were rolled back to");
     }
 }
 

@@ -3,6 +3,7 @@
 //! Cells may be dropped between any two steps. So a key's move only together with its copies in all shards, within one step.
 
 use arrow::array::ArrayRef;
+use freshet_operators::sizes::Size;
 use freshet_operators::{Emit, OverBudget};
 use freshet_rowstore::{decode, unread};
 
@@ -13,7 +14,7 @@ use crate::shape::Shape;
 use crate::watch::Concerns;
 
 /// Cells are moved in batches of so many rows.
-const MOVED_ROWS_MAX: usize = 32 * 1024;
+const MOVED_ROWS_MAX: Size = Size::new(32 * 1024);
 
 /// The cells that some edits move.
 pub struct Moves {
@@ -99,9 +100,13 @@ impl Cells {
             for &(_, key, old) in moves {
                 for version in old..old + 2 {
                     let mut from = 0;
-                    while let Some(next) =
-                        table.join(key, (versions, version), (from, MOVED_ROWS_MAX), &mut moved, &mut self.scratch)
-                    {
+                    while let Some(next) = table.join(
+                        key,
+                        (versions, version),
+                        (from, MOVED_ROWS_MAX.get()),
+                        &mut moved,
+                        &mut self.scratch,
+                    ) {
                         out.emit(0, table.batch(reader, std::mem::take(&mut moved), versions))?;
                         from = next;
                     }

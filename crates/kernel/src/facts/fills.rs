@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use freshet_operators::sizes::Size;
 use freshet_protocol::Vnode;
 use freshet_rows::key_hash;
 use freshet_state::{Key, Map, Tables};
@@ -11,7 +12,7 @@ use crate::shards::slot;
 
 /// A thread goes on to another shard once its facts and their copies of dimension rows take this much. A larger shard would need
 /// fewer copies, but a shard is moved and recovered as a whole, and its tables are compacted and indexed at one go.
-const SHARD_BYTES: u64 = 16 << 20;
+const SHARD_BYTES: Size = Size::new(16 << 20);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Fill {
@@ -57,9 +58,10 @@ impl<'a> Filler<'a> {
 
     /// The shard for new facts: the fullest that has room. If none has, all get as much room again.
     pub fn open_shard(&mut self) -> Vnode {
+        let shard_bytes = SHARD_BYTES.get() as u64;
         let rank = |shard: &Vnode| {
             let bytes = self.changed.get(shard).copied().unwrap_or_else(|| Fill::of(&self.fills, *shard)).bytes;
-            (bytes / SHARD_BYTES, std::cmp::Reverse(bytes), key_hash(&(self.salt ^ u64::from(shard.0)).to_le_bytes()))
+            (bytes / shard_bytes, std::cmp::Reverse(bytes), key_hash(&(self.salt ^ u64::from(shard.0)).to_le_bytes()))
         };
         let owned = Vnode::all().filter(|vnode| self.tables.owns(*vnode));
         *self.open.get_or_insert_with(|| owned.min_by_key(rank).expect("records came for an owned vnode"))
@@ -69,9 +71,9 @@ impl<'a> Filler<'a> {
     pub fn add(&mut self, shard: Vnode, bytes: i64) {
         if self.tables.owns(shard) {
             let fill = self.fill(shard);
-            let before = fill.bytes;
+            let (before, shard_bytes) = (fill.bytes, SHARD_BYTES.get() as u64);
             fill.bytes = before.saturating_add_signed(bytes);
-            if fill.bytes / SHARD_BYTES > before / SHARD_BYTES {
+            if fill.bytes / shard_bytes > before / shard_bytes {
                 self.open.take_if(|open| *open == shard);
             }
         }

@@ -9,6 +9,7 @@ mod fills;
 mod uncovered;
 
 use arrow::array::ArrayRef;
+use freshet_operators::sizes::Size;
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, Wake, counts};
 use freshet_plan::{Expr, Lanes, Type, Value};
 use freshet_protocol::{Epoch, VNODES, Vnode};
@@ -30,13 +31,15 @@ const INDEXED_FACT_BYTES: usize = 16;
 /// About what a copy of a dimension row takes. Facts that seldom share a key bring many times their own size in copies.
 const COPY_BYTES: u64 = 64;
 /// Appended facts that no key places are dealt to the workers in runs of so many.
-const DEALT_ROWS: usize = 1024;
+const DEALT_ROWS: Size = Size::new(1024);
+/// So many facts are placed at once, and those that are appended become one block at most.
+const BLOCK_ROWS: Size = Size::new(BLOCK_ROWS_MAX);
 
 /// A worker that gets any facts in an epoch runs all readers of the kernel, which costs as much as this many facts do. So a
 /// short epoch's appended facts go to only so many workers that each gets about this many.
-const POOLED_ROWS: u64 = 512;
+const POOLED_ROWS: Size = Size::new(512);
 /// After so many epochs other workers take their turn, so that all end up with a share of the facts.
-const POOLED_EPOCHS: u64 = 256;
+const POOLED_EPOCHS: Size = Size::new(256);
 
 pub struct Facts {
     shape: Shape,
@@ -132,11 +135,11 @@ impl Facts {
         let distinct =
             keyed.max_by_key(|path| self.spread[*path]).map(|it| self.keys[it].distinct(&batch.columns, &vnodes));
         // Facts with a hot key, or with none, stay where they are. Only those of a large batch are dealt out.
-        for run in vnodes.chunks_exact_mut(DEALT_ROWS) {
+        for run in vnodes.chunks_exact_mut(DEALT_ROWS.get()) {
             self.dealt_runs += 1;
             run.fill(outbox.distant_vnode(self.dealt_runs));
         }
-        let few = outbox.few_workers(POOLED_ROWS, POOLED_EPOCHS);
+        let few = outbox.few_workers(POOLED_ROWS.get() as u64, POOLED_EPOCHS.get() as u64);
         vnodes.iter_mut().zip(few.iter().flatten().cycle()).for_each(|(vnode, one)| *vnode = *one);
         let among_few = |vnode: Vnode| few.as_ref().map_or(vnode, |few| few[vnode.index() % few.len()]);
         if let Some(distinct) = distinct {
@@ -252,7 +255,7 @@ impl Facts {
 
         let (mut rest, mut messages) = (&changes[..], Messages::new(0, Audience::Kernel));
         while !rest.is_empty() {
-            let changes = take_batch(&mut rest, BLOCK_ROWS_MAX, BATCH_BYTES_MAX, |change| change.row.bytes.len());
+            let changes = take_batch(&mut rest, BLOCK_ROWS.get(), BATCH_BYTES_MAX, |change| change.row.bytes.len());
             let (shards, rows): (Vec<_>, Vec<_>) = changes.iter().map(|change| (change.shard, change.row)).unzip();
             self.request(tables, self.shape.roots(), (&shards, &Rows::Plain(rows)), References::OfEachFact, out)?;
             for changes in changes.chunk_by(|a, b| a.shard == b.shard) {
@@ -284,7 +287,7 @@ impl Facts {
         if let Some(Expiry { term, .. }) = &self.expiry {
             let (mut timed, mut rest) = (Vec::with_capacity(rows.len()), &rows[..]);
             while !rest.is_empty() {
-                let rows = take_batch(&mut rest, BLOCK_ROWS_MAX, BATCH_BYTES_MAX, |row| row.bytes.len());
+                let rows = take_batch(&mut rest, BLOCK_ROWS.get(), BATCH_BYTES_MAX, |row| row.bytes.len());
                 let bytes = rows.iter().map(|row| row.bytes).collect();
                 let keys =
                     term.each(&decode(&self.shape.fact_types, bytes, |it| term.columns.contains(&it)), rows.len());
@@ -301,7 +304,8 @@ impl Facts {
             messages.add(shard, out, |bytes| {
                 bytes.push(tag::BLOCK);
                 let first_byte = bytes.len();
-                len = Block::write(before.blocks, time, &self.shape.fact_types, &rows[start..], bytes);
+                let end = rows.len().min(start + BLOCK_ROWS.get());
+                len = Block::write(before.blocks, time, &self.shape.fact_types, &rows[start..end], bytes);
                 weight = (bytes.len() - first_byte + len * INDEXED_FACT_BYTES) as u64;
             })?;
             let block = &Rows::Plain(rows[start..start + len].to_vec());

@@ -2,6 +2,8 @@
 //!
 //! The row is a function of the state alone, so a row to retract is computed again instead of being kept.
 
+use std::cmp::Ordering;
+
 use freshet_plan::TotalsCall;
 use freshet_rows::{Codec, varint};
 use freshet_state::Key;
@@ -22,6 +24,8 @@ pub struct Schema {
     /// The slots that count the rows of each output. If every output has one, a group is kept for as long as one of them is
     /// not zero. The group's own count may then include rows that no output wants, and is ignored.
     presences: Option<Vec<usize>>,
+    /// It has rankings. The sums of one whose view has gone need not be kept right.
+    is_ranked: bool,
 }
 
 impl Schema {
@@ -36,6 +40,7 @@ impl Schema {
             append_only: totals.append_only,
             unsummed: (0..calls.len()).filter(|call| slots.of_call[*call].is_empty()).collect(),
             presences: presences.filter(|presences| !presences.is_empty()),
+            is_ranked: !totals.rankings.is_empty(),
             calls,
             slots,
         }
@@ -52,7 +57,7 @@ impl Schema {
     ) -> bool {
         new.hidden.clear();
         new.shown.clear();
-        let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
+        let rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
         new.sums.reset(&self.slots);
         for bytes in &mut *parts {
             new.sums.add(&self.slots, bytes);
@@ -72,7 +77,19 @@ impl Schema {
                 varint::put_bytes(&mut new.shown, values.filter(|value| !value.is_empty()).min().unwrap_or_default());
             }
         }
-        self.presences.as_ref().map_or(has_rows, |slots| slots.iter().any(|slot| !new.sums.is_zero(*slot)))
+        new.is_impossible |= self.is_impossible(rows, &new.sums);
+        self.presences.as_ref().map_or(rows.is_ne(), |slots| slots.iter().any(|slot| !new.sums.is_zero(*slot)))
+    }
+
+    /// Whether no bag of rows has these sums. `rows` compares the group's own count with zero.
+    #[inline]
+    fn is_impossible(&self, rows: Ordering, sums: &Vector) -> bool {
+        match (&self.presences, rows) {
+            (Some(slots), _) => slots.iter().any(|slot| sums.integers[*slot] < 0),
+            (None, Ordering::Greater) => false,
+            (None, Ordering::Equal) => !self.is_ranked && sums.integers.iter().any(|sum| *sum != 0),
+            (None, Ordering::Less) => true,
+        }
     }
 }
 
@@ -86,9 +103,9 @@ fn check_size(mut hidden: &[u8]) {
     }
 }
 
-/// Adds up the numbers at the front of the old state and of the records. Returns whether their sum is not zero.
+/// Adds up the numbers at the front of the old state and of the records. Returns how their sum compares with zero.
 #[inline(always)]
-fn sum(old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>) -> bool {
+fn sum(old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>) -> Ordering {
     let (mut plain, mut other) = (0, None);
     if let Some(old) = old {
         plain += take_number(old, &mut other);
@@ -98,11 +115,11 @@ fn sum(old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>) -> bool 
     }
     let Some(mut sum) = other else {
         Exact::write_integer(plain, new);
-        return plain != 0;
+        return plain.cmp(&0);
     };
     sum.add(&Exact::integer(plain));
     sum.write(new);
-    !sum.is_zero()
+    sum.to_i128().map_or(Ordering::Greater, |sum| sum.cmp(&0))
 }
 
 /// Returns it if it is plain, and otherwise adds it to the `other` ones.
@@ -144,5 +161,7 @@ pub struct Written {
     pub shown: Vec<u8>,
     /// All of its sums are [modest](Exact::is_modest), and were so before.
     pub stays_modest: bool,
+    /// This group or an earlier one has lost a row that it did not have.
+    pub is_impossible: bool,
     sums: Vector,
 }

@@ -20,6 +20,7 @@ use hashbrown::HashSet;
 use super::group::{Schema, Stored};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
+use crate::sizes::Size;
 use crate::{Emit, OverBudget};
 
 /// The slots of the state maps that pruning keeps. The aggregate's groups are in slot 0.
@@ -27,7 +28,7 @@ const BOUNDS: u8 = 1;
 const SHOWN: u8 = 2;
 
 /// How many groups are ranked at a time. Every output reads all of them, so they should fit in the processor's cache.
-pub const ROWS_AT_ONCE: usize = 1024;
+pub const ROWS_AT_ONCE: Size = Size::new(1024);
 
 /// A looser bound shows at most one in this many groups, unless the groups are few. Using up such a margin takes so many
 /// changes that they pay for reading all groups again.
@@ -280,7 +281,7 @@ impl<'a> Pruning<'a> {
                     }
                 }
             }
-            if rows.len() >= ROWS_AT_ONCE || (position + 1 == vnodes.len() && rows.len() > 0) {
+            if rows.len() >= ROWS_AT_ONCE.get() || (position + 1 == vnodes.len() && rows.len() > 0) {
                 visit(self, &Results::new(self.schema, &mut rows))?;
                 rows.clear();
             }

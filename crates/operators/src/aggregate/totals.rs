@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
+use freshet_rows::{Batch, varint};
 use freshet_state::{Key, Map, Tables, Update, append, compare};
 
 use super::bags::{Bags, PAGES, RANK_PAGES, VALUES};
@@ -13,6 +13,7 @@ use super::messages::PartialRecords;
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
+use crate::sizes::BATCH_ROWS;
 use crate::{Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks};
 
 const GROUPS: u8 = 0;
@@ -101,7 +102,7 @@ impl Operator for Totals {
             pruning.load(&groups, out)?;
             pruning.enter(keys.iter().map(|key| key.vnode()));
         }
-        let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE } else { BATCH_ROWS_MAX };
+        let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE.get() } else { BATCH_ROWS.get() };
         let (mut changed, mut new, mut parts) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
         for (keys, latest) in keys.chunks(groups.prefetch_keys()).zip(latest.chunks(groups.prefetch_keys())) {
             groups.prefetch(keys);
@@ -131,6 +132,9 @@ impl Operator for Totals {
             if changed.len() >= rows_at_once {
                 emit(schema, rankings, &mut changed, pruning.as_mut(), &groups, out)?;
             }
+        }
+        if new.is_impossible {
+            out.has_lost_unknown_row();
         }
         emit(schema, rankings, &mut changed, pruning.as_mut(), &groups, out)?;
         pruning.map_or(Ok(()), |mut pruning| pruning.close(&groups, out))

@@ -24,6 +24,7 @@ use super::place::Place;
 use super::shape::Shape;
 use super::tag::{Inbox, Tag};
 use super::{LEFT, RIGHT};
+use crate::sizes::Size;
 use crate::{Context, Outbox};
 
 /// Of one join. Further hot keys stay at home.
@@ -31,12 +32,12 @@ const HOT_KEYS_MAX: usize = 4096;
 /// A key is not spread if the rows that every worker would have to hold take more than this.
 const REPLICA_BYTES_MAX: usize = 16 * 1024;
 /// One in so many of the changes that come home is looked at.
-const SAMPLE_STRIDE: usize = 16;
+const SAMPLE_STRIDE: Size = Size::new(16);
 /// Counting starts again after so many samples, or so many epochs.
 const WINDOW_SAMPLES: usize = 1024;
 const WINDOW_EPOCHS: u64 = 16;
 /// A key with this many samples in a window, an eighth of this worker's share, is hot.
-const HOT_SAMPLES: u32 = 128;
+const HOT_SAMPLES: Size = Size::new(128);
 /// So is one whose stored rows were the costliest to meet in this many epochs of a window.
 const HOT_EPOCHS: u32 = 4;
 
@@ -184,8 +185,8 @@ impl HotKeys {
     pub fn sample(&mut self, shape: &Shape, context: &Context, inbox: &Inbox) {
         let watched = self.watched;
         for side in [LEFT, RIGHT].into_iter().filter(|side| watched[*side]) {
-            for change in inbox.get(Tag::Change(Place::Home), side).iter().step_by(SAMPLE_STRIDE) {
-                if self.window.count(context.epoch, change.key.bytes(), side) == HOT_SAMPLES {
+            for change in inbox.get(Tag::Change(Place::Home), side).iter().step_by(SAMPLE_STRIDE.get()) {
+                if self.window.count(context.epoch, change.key.bytes(), side) == HOT_SAMPLES.get() as u32 {
                     self.propose(shape, context, change.key, side);
                 }
             }

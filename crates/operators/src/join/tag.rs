@@ -6,10 +6,11 @@ use freshet_state::prefetch;
 use super::place::Place;
 use super::{LEFT, RIGHT};
 use crate::change::{self, Change};
+use crate::sizes::Size;
 use crate::{Outbox, Record};
 
 /// With fewer records than this, hardly any two have the same vnode.
-const SORTED_RECORDS_MIN: usize = 256;
+const SORTED_RECORDS_MIN: Size = Size::new(256);
 /// So many records ahead, one is asked for.
 const PREFETCH_DISTANCE: usize = 16;
 
@@ -96,7 +97,7 @@ impl<'a> Inbox<'a> {
 /// The positions of the records after a counting sort, which keeps the order within each vnode.
 fn order_by_vnode(records: &[Record]) -> Vec<u32> {
     let len = u32::try_from(records.len()).expect("a step has under 2^32 records");
-    if records.len() < SORTED_RECORDS_MIN {
+    if records.len() < SORTED_RECORDS_MIN.get() {
         return (0..len).collect();
     }
     let (mut starts, mut order, mut sum) = (vec![0u32; VNODES + 1], vec![0; records.len()], 0);

@@ -12,10 +12,11 @@ use smallvec::SmallVec;
 use super::filters::{Filter, Filters, Matcher};
 use super::terms::CompiledTerms;
 use super::{Chunk, Term, Terms};
+use crate::sizes::Size;
 use crate::{Emit, OverBudget};
 
 /// So many rows are worked off at once. More would make fewer records of pre-aggregates, but miss the cache.
-const CHUNK_ROWS_MAX: usize = 64 * 1024;
+const CHUNK_ROWS_MAX: Size = Size::new(64 * 1024);
 
 /// Far below the 2 GiB that a column can hold.
 const CHUNK_BYTES_MAX: usize = 32 * 1024 * 1024;
@@ -104,7 +105,7 @@ impl Selector {
         self.is_plain &= self.concerns.is_none();
         self.rows += batch.len();
         self.gathered.push(Batch::new(columns, batch.counts.clone()));
-        self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
+        self.rows >= CHUNK_ROWS_MAX.get() || self.bytes >= CHUNK_BYTES_MAX
     }
 
     /// Whether what has been gathered will be one chunk.

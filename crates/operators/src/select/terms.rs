@@ -1,5 +1,6 @@
 //! The distinct expressions of a node, and what it remembers of them from one chunk to the next.
 
+use crate::sizes::Size;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Weak};
 
@@ -12,7 +13,7 @@ use smallvec::SmallVec;
 use super::{Coding, Dictionary, Evaluated, Memo};
 
 /// A kernel keeps a column's dictionary from one epoch to the next if it has no more values than this.
-const LASTING_VALUES_MAX: usize = 1024;
+const LASTING_VALUES_MAX: Size = Size::new(1024);
 /// Starting an evaluation costs about as much as this many rows do.
 const EVALUATION_ROWS: usize = 48;
 /// No budget counts what a term keeps between stages, so that is at most this large, with its inputs.
@@ -127,11 +128,11 @@ impl Compiled {
         let earlier = self.spent.take().filter(|(former, _)| former.ptr_eq(&dictionary));
         let spent = rows + EVALUATION_ROWS + earlier.map_or(0, |(_, spent)| spent);
         self.spent.set(Some((dictionary, spent)));
-        if len > rows.max(spent.min(LASTING_VALUES_MAX)) {
+        if len > rows.max(spent.min(LASTING_VALUES_MAX.get())) {
             return None;
         }
         let values = Some(self.evaluate(&inputs, len)).filter(|values| !values.fails())?;
-        if len <= LASTING_VALUES_MAX && can_last(inputs.iter().chain([&values.array])) {
+        if len <= LASTING_VALUES_MAX.get() && can_last(inputs.iter().chain([&values.array])) {
             *last = Some((inputs, values.clone()));
         }
         Some(values)

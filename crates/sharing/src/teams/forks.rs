@@ -155,11 +155,35 @@ pub(crate) fn may_skip(catalog: &Catalog, team: &TeamId, views: &[ViewId]) -> bo
         let replicas = catalog.serving_replicas(*view);
         replicas.len() > 1 && replicas.iter().any(|replica| replica.team == *team)
     };
-    let goes_by_arrival = |task: &Task| match task {
+    !tasks.any(|task| goes_by_arrival(catalog, task))
+        && !views.iter().any(is_served_twice)
+        && catalog.sinks.forks().all(|fork| fork != team)
+}
+
+/// Whether a task's result depends on the epoch in which a row arrives, and not only on its inputs, the time and the watermarks.
+///
+/// It names every task, so that a new one is not taken for safe. Add a view that has it to dataflow's tests of `skipping`.
+pub fn goes_by_arrival(catalog: &Catalog, task: &Task) -> bool {
+    match task {
         Task::Op(Op::Table(id)) => catalog.tables.get(id).is_some_and(|it| it.expiry.is_some() || it.history.is_some()),
-        _ => matches!(task, Task::Stamp | Task::Op(Op::Late(_))),
-    };
-    !tasks.any(goes_by_arrival) && !views.iter().any(is_served_twice) && catalog.sinks.forks().all(|fork| fork != team)
+        Task::Op(Op::Late(_)) | Task::Stamp => true,
+        Task::Op(Op::View(_) | Op::Values(_) | Op::Now | Op::Filter(_) | Op::Project(_) | Op::Union)
+        | Task::Op(Op::Series { .. } | Op::Unnest(_) | Op::Join(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_))
+        | Task::Op(Op::AsOf(_) | Op::Closed(_))
+        | Task::Select(_)
+        | Task::Partials(_)
+        | Task::Totals(_)
+        | Task::Shortlist(_)
+        | Task::FactIndex(_)
+        | Task::StarRows
+        | Task::DimensionIndex(_)
+        | Task::StarJoin(_)
+        | Task::Sink(_)
+        | Task::Gate
+        | Task::Facts(_)
+        | Task::Dimension(_)
+        | Task::Kernel(_) => false,
+    }
 }
 
 /// Watches for how long each fork has been cheap.

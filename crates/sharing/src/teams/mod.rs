@@ -9,7 +9,7 @@ mod forks;
 mod organizer;
 mod placing;
 
-pub use forks::{adopt_forks, has_caught_up, unadopted_forks, views_served_by};
+pub use forks::{adopt_forks, goes_by_arrival, has_caught_up, unadopted_forks, views_served_by};
 pub(crate) use forks::{may_skip, owed_to_sinks};
 pub use organizer::{Organizer, Regrouping, TEAMS_FROM_WORKERS};
 pub use placing::move_views;

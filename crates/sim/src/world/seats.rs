@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::sync::{Arc, Mutex};
 
-use freshet_dataflow::Dataflow;
+use freshet_dataflow::{Dataflow, Sizes};
 use freshet_net::{Network, endpoint_address};
 use freshet_protocol::team::Replica;
 use freshet_store::Store;
@@ -88,10 +88,11 @@ impl Seats {
         select(run.boxed(), jobs.map(|()| Exit::EngineLost).boxed()).map(|ended| ended.factor_first().0).boxed()
     }
 
-    fn engine(&self, config: &Config) -> Box<dyn Simulated> {
+    fn engine(&mut self, config: &Config) -> Box<dyn Simulated> {
         if self.scenario.real_engine {
             let mut dataflow = Dataflow::new(1, config.memory_budget).in_team(config.replica.team.clone());
             dataflow.set_fuel(self.scenario.step_fuel);
+            dataflow.set_sizes(Sizes::Drawn { seed: self.dice.seed(), least: 1 });
             if self.scenario.spilling {
                 dataflow.spill_beyond(0, Arc::new(self.bucket.clone()));
             }

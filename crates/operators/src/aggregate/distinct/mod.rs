@@ -110,7 +110,11 @@ impl Operator for Distinct {
             Edit { vnode, block, value, changes }
         });
         let (mut rows, mut sizes) = (ChangedRows::default(), ChangedSizes::default());
-        let changed = Store::new(context.tables, self.paging, self.append_only).edit(edits);
+        let mut store = Store::new(context.tables, self.paging, self.append_only);
+        let changed = store.edit(edits);
+        if store.has_negative_count {
+            out.has_lost_unknown_row();
+        }
         sizes.groups.reserve(if self.counted.is_some() { changed.len().min(BATCH_ROWS_MAX) / 2 } else { 0 });
         for Changed { block, value, before, after } in changed {
             match &self.counted {

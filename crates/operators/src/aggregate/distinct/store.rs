@@ -18,6 +18,7 @@ use crate::aggregate::blocks::{BlockChanges, LastValue, offsets, take_change};
 use crate::aggregate::group::take_bytes;
 use crate::aggregate::totals::ByKey;
 use crate::counts;
+use crate::sizes::Size;
 
 /// The slot of the map of loose blocks, which is all that format 2 has, and then that of each level of pages.
 pub const MAPS: [u8; 3] = [LOOSE, PAGES, PAGES + 1];
@@ -25,7 +26,7 @@ const LOOSE: u8 = 0;
 const PAGES: u8 = 1;
 
 /// Not counting its base.
-const PAGE_BYTES_MAX: usize = 256;
+const PAGE_BYTES_MAX: Size = Size::new(256);
 
 /// A block's key, and its changes as a record has them. No changes at all remove the block.
 #[derive(Clone, Copy)]
@@ -104,6 +105,8 @@ pub struct Store<'a> {
     paging: Paging,
     /// Rows that never leave need not be counted.
     append_only: bool,
+    /// An edit has left a row with a count below zero.
+    pub has_negative_count: bool,
     block: Block,
     changes: BlockChanges,
     /// The names of one page's edits, and for each edit the place of its name and its position.
@@ -114,7 +117,7 @@ pub struct Store<'a> {
 impl<'a> Store<'a> {
     pub fn new(tables: Tables<'a>, paging: Paging, append_only: bool) -> Self {
         let (block, changes, names, named) = Default::default();
-        Self { tables, paging, append_only, block, changes, names, named }
+        Self { tables, paging, append_only, has_negative_count: false, block, changes, names, named }
     }
 
     /// Makes the edits, of which a block may have any number.
@@ -204,7 +207,7 @@ impl<'a> Store<'a> {
             self.merge(blocks, edits, new, changed);
             if new.len() == start {
                 new.clear();
-            } else if new.len() - start > PAGE_BYTES_MAX {
+            } else if new.len() - start > PAGE_BYTES_MAX.get() {
                 visit_blocks(self.paging, page.bytes(), new, &mut key, |block, bytes| {
                     self.block.read(bytes);
                     offsets(self.block.present()).for_each(|offset| self.changes.add(offset, self.block.get(offset)));
@@ -296,14 +299,18 @@ impl<'a> Store<'a> {
         out: &mut Vec<u8>,
         changed: &mut Vec<Changed<'e>>,
     ) -> bool {
-        let Self { block, changes, append_only, .. } = self;
+        let Self { block, changes, append_only, has_negative_count, .. } = self;
         let (first, second) = (edits.next().expect("it has an edit"), edits.next());
         let mut rest = first.changes;
         if rest.is_empty() {
             return false;
         }
         let (offset, count) = take_change(&mut rest);
-        let sum = |old, count| if *append_only { 1 } else { counts::add(old, count) };
+        let mut sum = |old, count| {
+            let new = if *append_only { 1 } else { counts::add(old, count) };
+            *has_negative_count |= new < 0;
+            new
+        };
         let only_row = if old.is_empty() { Some((offset, 0)) } else { Block::only_row(old) };
         let (before, after) = match only_row {
             // Most sparse blocks never have a second row.
