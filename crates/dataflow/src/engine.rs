@@ -30,7 +30,7 @@ use crate::lane::{Lane, room_beside};
 use crate::lean_catalog::LeanCatalog;
 use crate::shared_sources::SharedSources;
 use crate::source::Reading;
-use crate::{answer, loading, lookup, meter};
+use crate::{answer, digest, loading, lookup, meter};
 
 /// Expressions and chains of stateless nodes are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
@@ -443,6 +443,7 @@ impl Engine for Dataflow {
                 Reply::Backlog(crate::backlog::answer(&mut self.lanes, &self.team, id, epoch, asked))
             }
             &Question::KeepChanges { view, epoch } => answer::keep_changes(&mut self.lanes, view, epoch),
+            &Question::Digests { epoch } => digest::answer(&mut self.lanes, epoch),
             Question::Profile { .. } => Reply::Profile(meter::profile(&self.lanes)),
         })
         .unwrap_or(Reply::TooOld)

@@ -15,6 +15,7 @@ mod blame;
 mod call_order;
 mod circuit;
 mod clock;
+mod digest;
 mod engine;
 mod errors;
 mod expiring;

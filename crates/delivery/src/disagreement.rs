@@ -1,6 +1,6 @@
-//! Stops a view whose replicas have given different changes, since two can't say which of them is right.
+//! Stops a view whose replicas have given different changes or digests, since two can't say which of them is right.
 //!
-//! The feed that finds the difference ends the view's ring at once. The leader then has every team stop the view, by which
+//! The gateway that finds the difference ends the view's ring at once. The leader then has every team stop the view, by which
 //! all other gateways and all sinks learn of it.
 
 use std::time::Duration;
@@ -28,6 +28,16 @@ pub(crate) fn failure(shared: &Shared, channel: &Channel, team: &TeamId, after: 
     let message = format!("its replicas disagree: from epoch {doubted} on, {team} has other changes than were served");
     tracing::error!(view = %channel.shape.name, "{message}");
     Failure::stopped(channel.id, Failure::REPLICAS_DISAGREE, &message)
+}
+
+/// This team's twins have different digests of a view at an epoch.
+pub(crate) fn of_twins(shared: &Shared, view: ViewId, team: &TeamId, epoch: Epoch) -> Failure {
+    let message = format!(
+        "its replicas disagree: at epoch {}, the twins of {team} have different rows",
+        shared.uplink.public(epoch)
+    );
+    tracing::error!(%view, "{message}");
+    Failure::stopped(view, Failure::REPLICAS_DISAGREE, &message)
 }
 
 /// Tells the leader of each disagreement, until it has acted.

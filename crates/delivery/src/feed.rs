@@ -147,6 +147,16 @@ impl Shared {
         watched.routed_by = version.clone();
     }
 
+    /// Ends a view whose replicas disagree, whether or not it is watched.
+    pub fn note_disagreement(&self, failure: Failure) {
+        let Watched { channels, disagreements, .. } = &mut *lock(&self.channels.0);
+        if let Some((channel, _)) = channels.get(&failure.view) {
+            channel.state().ring.fail(failure.clone());
+            self.recall.reroute();
+        }
+        disagreements.entry(failure.view).or_insert(failure);
+    }
+
     /// A team will say no more of a view.
     pub fn note_stopped(&self, team: &TeamId, failure: Failure) {
         if let Some((channel, _)) = lock(&self.channels.0).channels.get(&failure.view) {

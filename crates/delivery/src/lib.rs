@@ -21,6 +21,7 @@ mod channel;
 mod chunks;
 mod deferred;
 mod delta;
+mod digests;
 mod disagreement;
 mod encoded;
 mod feed;

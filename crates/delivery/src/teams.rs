@@ -205,6 +205,7 @@ async fn feed_while_open(shared: &Shared, team: TeamId) -> TeamId {
     tokio::select! {
         biased;
         () = feed::run(shared, &team) => {}
+        () = crate::digests::compare_twins(shared, &team) => {}
         () = shared.uplink.until(|cluster| is_closed(cluster).then_some(())) => {}
     }
     team

@@ -17,6 +17,7 @@ use freshet_format4 as old;
 use freshet_plan::Catalog;
 use freshet_protocol::disowned::Disowned;
 use freshet_protocol::index::Index;
+use freshet_protocol::team::Twin;
 use freshet_protocol::work::Page;
 use freshet_store::Identity;
 
@@ -63,6 +64,8 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     // A producer's running hash begins with its next batch. A replay of earlier ones can't be proven, and is refused.
     tree.edit("Ledger", |ledger| ledger.add("hashes", EMPTY_MAP))?;
     let mut ledger: Ledger = tree.into_type()?;
+    // Views' digests count from the checkpoint on, so twins must begin from the same one. The leader opens each twin B anew.
+    ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);
     // An earlier release may have sent other rows for an epoch, or spelled their keys otherwise.
     if let Some(newest) = ledger.recent.back() {
         ledger.disowned.add(&Disowned::up_to(newest.epoch));
@@ -130,6 +133,12 @@ mod tests {
         let doubts =
             reachable.map(|(it, newest)| [newest, newest.next()].map(|at| it.disowned.has_doubt(at, view, false)));
         assert_eq!(BTreeSet::from_iter(doubts), [[true, false]].into());
+    }
+
+    #[test]
+    fn no_twin_goes_on_from_a_checkpoint_of_its_own() {
+        let twins = imported_ledgers().flat_map(|(ledger, _)| ledger.replicas.0.into_keys()).map(|it| it.twin);
+        assert_eq!(BTreeSet::from_iter(twins), [Twin::A].into());
     }
 
     #[test]

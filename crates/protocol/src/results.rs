@@ -43,6 +43,8 @@ pub enum Question {
     KeepChanges { view: ViewId, epoch: Epoch },
     /// About the changes that a sink has yet to send.
     Backlog { id: BacklogId, epoch: Epoch, asked: BacklogQuestion },
+    /// A digest of the rows at `epoch` of each view that has rows to show.
+    Digests { epoch: Epoch },
 }
 
 /// A gateway takes a page of up to this size as it comes. It wants to be told first of a larger one, as of a very wide row.
@@ -53,7 +55,7 @@ impl Question {
     pub fn epoch(&self) -> Epoch {
         match *self {
             Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
-            Question::Profile { epoch } | Question::Keep { epoch } => epoch,
+            Question::Profile { epoch } | Question::Keep { epoch } | Question::Digests { epoch } => epoch,
             Question::KeepChanges { epoch, .. } | Question::Backlog { epoch, .. } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
@@ -154,6 +156,8 @@ pub enum Reply {
     TooOld,
     /// This worker has left that generation. Ask the members of the next.
     Superseded,
+    /// This worker's share of each digest. All members' shares add up to it, wrapping around.
+    Digests(Vec<(ViewId, u64)>),
 }
 
 /// One worker's part of the answer to one lookup.
@@ -192,7 +196,7 @@ impl Reply {
                 Shortfall::Nothing
             }
             Reply::ChangesPage { .. } | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
-            Reply::Backlog(_) => Shortfall::Nothing,
+            Reply::Backlog(_) | Reply::Digests(_) => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }

@@ -34,7 +34,7 @@ use cluster::Cluster;
 use log::Log;
 pub use transcript::Transcript;
 
-use crate::OneShot;
+use crate::{OneShot, digest};
 
 /// How many members [`Local::shake`] may leave, unless the cluster began with more.
 const MEMBERS_MAX: usize = 5;
@@ -89,7 +89,8 @@ impl Local {
     }
 
     /// Has each member draw its [sizes](crate::Sizes) in each generation, down to `least_size`. It also panics unless a member
-    /// that has rolled back holds the same state as one that has loaded the checkpoint.
+    /// that has rolled back holds the same state as one that has loaded the checkpoint, and a view that is read has the
+    /// digest of its rows.
     #[must_use]
     pub fn strict(mut self, least_size: usize) -> Self {
         self.cluster.least_size = Some(least_size);
@@ -390,7 +391,19 @@ impl Local {
             }
         }
         assert!(all.iter().all(|(_, count)| count > 0), "{source:?} has a row that was retracted but never added");
+        if let (Source::View(view), None, Some(_)) = (source, &unread, self.cluster.least_size) {
+            let digest = self.digest(view, epoch);
+            assert!(
+                digest.is_none_or(|it| it == digest::of_rows(all.iter())),
+                "the digest of {view:?} misses its rows"
+            );
+        }
         unread.map_or_else(|| Ok(net(&all)), Err)
+    }
+
+    fn digest(&mut self, view: ViewId, epoch: Epoch) -> Option<u64> {
+        let mut shares = self.cluster.engines.iter_mut().map(|engine| digest::share_at(&mut engine.lanes, view, epoch));
+        shares.try_fold(0, |sum: u64, share| Some(sum.wrapping_add(share?)))
     }
 
     /// The changes of each epoch in `after + 1 ..= upto` that has any, in order.

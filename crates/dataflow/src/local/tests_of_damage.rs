@@ -86,3 +86,35 @@ fn a_change_that_no_checkpoint_has_shows_in_the_next_rollback() {
     test.damage(test.local.log.last());
     test.local.roll_back();
 }
+
+#[test]
+fn twins_have_equal_digests_until_one_has_gone_wrong_and_never_again() {
+    let twins = [Local::new(1, 0), Local::spilling(3, 0).in_tiny_steps()];
+    let mut twins = twins.map(|local| Damaged::before(local, "SELECT sum(v) FROM t"));
+    let are_equal = |twins: &mut [Damaged; 2]| {
+        let digests = twins.each_mut().map(|twin| {
+            twin.local.crash(2);
+            let (epoch, mut sums) = (twin.local.log.last(), BTreeMap::<ViewId, u64>::new());
+            for engine in twin.local.engines() {
+                let Reply::Digests(shares) = engine.answer(&Question::Digests { epoch }) else { panic!("no digests") };
+                for (view, share) in shares {
+                    sums.entry(view).and_modify(|sum| *sum = sum.wrapping_add(share)).or_insert(share);
+                }
+            }
+            ["hurt", "spared"].map(|name| sums[&twin.view(name)])
+        });
+        [0, 1].map(|view| digests[0][view] == digests[1][view])
+    };
+    assert_eq!(are_equal(&mut twins), [true, true]);
+
+    let epoch = twins.each_mut().map(|twin| twin.local.seal())[0];
+    twins[0].damage(epoch);
+    // The first round mends the table and spoils the sum. The second changes neither.
+    for _ in 0..2 {
+        for twin in &mut twins {
+            twin.write_all(Operation::Insert);
+            twin.local.checkpoint();
+        }
+        assert_eq!(are_equal(&mut twins), [false, true]);
+    }
+}

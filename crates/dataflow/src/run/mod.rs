@@ -31,6 +31,7 @@ use crate::bag::Received;
 use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role, is_new_minute};
 use crate::clock;
+use crate::digest;
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
@@ -296,6 +297,9 @@ impl<'a> Run<'a> {
             }
             Role::Bag(bag) => {
                 let Received { changes, negative } = bag.receive(tables, records);
+                if let Some(vnode) = self.flight.local_vnode.filter(|_| !changes.is_empty()) {
+                    digest::add(tables, vnode, digest::of_rows(changes.iter().map(|(_, row, count)| (*row, *count))));
+                }
                 self.note_negative_rows(vertex, &negative, state);
                 if let Some(view) = this.history.filter(|_| epoch > bag.silent_until && self.flight.is_undivided()) {
                     history.record(view, epoch, &changes);

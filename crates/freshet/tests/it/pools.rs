@@ -285,7 +285,7 @@ async fn what_would_lose_rows_or_names_no_pool_is_refused() {
 }
 
 /// Rewrites a word in the one batch that has it, and gives the batch a right checksum, as faulty memory might.
-fn falsify(store: &Path, from: &[u8; 4], to: &[u8; 4]) {
+pub fn falsify(store: &Path, from: &[u8; 4], to: &[u8; 4]) {
     let falsified = std::fs::read_dir(store.join("segments")).unwrap().filter(|file| {
         let path = file.as_ref().unwrap().path();
         // A checksum covers the object's name without the cluster's id, which ends the file's name.

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use freshet_client::PoolStatus;
 use freshet_launch::Layout;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::loaded::{Loaded, QUERY, until};
-use crate::support::cluster;
+use crate::pools::falsify;
+use crate::support::{cluster, until_problem};
 
 /// SQL leaves the rows of the first two open. The third is in error in one epoch of three, on many rows at once.
 const UNDETERMINED: &str = "
@@ -106,4 +107,27 @@ async fn a_drop_stops_no_sharer_that_only_twin_b_has_made_so_far() {
     it.selects("SELECT kind, total FROM sharer").await;
     it.keeps_up(&screen).await;
     it.finish().await;
+}
+
+/// Nobody subscribes, so only the digests can show the difference.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_difference_between_twins_stops_a_view_that_nobody_watches() {
+    let coordinator_flags = ["--twins-from=2", "--force-twins", "--failure-timeout=600s"].map(String::from).into();
+    let (_directory, mut cluster) = cluster(|layout| Layout { workers: 2, coordinator_flags, ..layout }).await;
+    let client = cluster.client();
+    let views = "CREATE MATERIALIZED VIEW ports AS SELECT DISTINCT port FROM t; CREATE MATERIALIZED VIEW n AS SELECT count(*) FROM t";
+    client.sql(&format!("CREATE TABLE t (port TEXT); {views}")).await.unwrap();
+    until("twins", async || client.status().await.is_ok_and(|it| it.teams[0].twins.len() == 2)).await;
+    let workers = cluster.settle().await.unwrap().workers;
+    let second = &workers.iter().find(|worker| worker.teams == ["default+"]).unwrap().name;
+
+    // One twin reads the batch as it was sent, and the other after it has been falsified.
+    cluster.pause(second).unwrap();
+    let sent = client.sql("INSERT INTO t VALUES ('Oslo')").await.unwrap().epoch;
+    assert_eq!(json!(client.select("TABLE ports", sent).await.unwrap().rows), json!([["Oslo"]]));
+    falsify(cluster.layout().store.as_ref(), b"Oslo", b"Riga");
+    cluster.resume(second).unwrap();
+    until_problem(&cluster, &["\"ports\"", "disagree", "the twins of default have different rows"]).await;
+    assert!(client.sql("TABLE ports").await.is_err_and(|error| error.to_string().contains("replicas_disagree")));
+    assert_eq!(json!(client.select("TABLE n", sent).await.unwrap().rows), json!([[1]]));
 }

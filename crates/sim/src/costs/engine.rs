@@ -213,6 +213,9 @@ impl Engine for CostEngine {
     }
 
     fn answer(&mut self, question: &Question) -> Reply {
+        if let Question::Digests { .. } = question {
+            return Reply::Digests(Vec::new());
+        }
         assert!(matches!(question, Question::Changes { .. }), "gateways only follow the epochs here");
         Reply::Changes { changes: Vec::new(), failures: Vec::new(), errors: Vec::new(), left_out: Vec::new() }
     }

@@ -444,6 +444,7 @@ impl Engine for Model {
             | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }
+            Question::Digests { .. } => Reply::Digests(Vec::new()),
             Question::SmallViews { ref views, epoch } => Reply::small_views(views, epoch, |page| self.answer(page)),
             Question::Contents { source, epoch, from, .. } => {
                 self.assert_readable(epoch);
