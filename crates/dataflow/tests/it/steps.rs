@@ -76,8 +76,8 @@ fn a_rollback_equals_a_reload_at_every_step() {
         let mut both = [Local::new(1, 0), with_strategy(stepping.in_tiny_steps().strict(1), strategy)];
         let (mut rng, mut rollbacks) = (SmallRng::seed_from_u64(seed), 0);
         both.iter_mut().for_each(define_all);
-        for epoch in 0..3 {
-            let facts = Vec::from_iter((0..20).map(|_| [0..50, 0..3, 0..100].map(|range| rng.random_range(range))));
+        for epoch in 0..6 {
+            let facts = Vec::from_iter((0..40).map(|_| [0..80, 0..3, 0..100].map(|range| rng.random_range(range))));
             let edits = [0, 1].map(|_| [rng.random_range(0..3), rng.random_range(0..10)]);
             for local in &mut both {
                 local.insert("f", &facts);
@@ -97,7 +97,6 @@ fn a_rollback_equals_a_reload_at_every_step() {
             }
             stepping.checkpoint();
         }
-        println!("{rollbacks}");
         assert!(rollbacks >= 30, "only {rollbacks} steps were rolled back to");
     }
 }
