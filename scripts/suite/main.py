@@ -44,7 +44,8 @@ def main() -> int:
         outcomes.append(outcome)
         if not outcome.has_passed or outcome.cost.seconds >= costs.RECORDED_SECONDS_MIN:
             verdict = "ok    " if outcome.has_passed else "FAILED"
-            print(f"{len(outcomes):4} of {len(jobs)}  {verdict} {outcome.cost.seconds:4.0f} s  {outcome.job.name}", flush=True)
+            took = f"{outcome.cost.seconds:4.0f} s {outcome.cost.cpu_seconds:4.0f} CPU-s"
+            print(f"{len(outcomes):4} of {len(jobs)}  {verdict} {took}  {outcome.job.name}", flush=True)
 
     schedule.run(jobs, costs.read(costs.RECORDED), options.cores, LOGS, report)
     costs.write(LOGS / "costs.txt", {outcome.job.name: outcome.cost for outcome in outcomes})
