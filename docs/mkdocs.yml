@@ -54,6 +54,7 @@ nav:
       - docs/how-to/operations.md
       - docs/how-to/alerts.md
       - docs/how-to/backups.md
+      - docs/how-to/set-time.md
       - docs/how-to/upgrading.md
       - docs/how-to/pools.md
       - docs/how-to/bench-and-check.md

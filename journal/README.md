@@ -1097,3 +1097,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5100](5100-faults-of-whole-machines-that-last.md) Faults of whole machines that last
 - [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
 - [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value
+- [5060](5060-a-leap-pins-the-store.md) A leap pins the store, and one command replays it with the right times

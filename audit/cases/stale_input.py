@@ -5,7 +5,6 @@ import json
 import psycopg
 from connectors_rig import Broker, Postgres
 from handovers import Refused, old_cluster
-from imports_and_clocks import DAY, clock_ahead
 from rig import CONTROL, Cluster, bug, main, until
 from sources_rig import follow
 
@@ -171,23 +170,6 @@ def imported_view_over_retention_stays_wrong():
         assert until(lambda: "view_outdated" not in str(c.sql("TABLE tags")[1]), 20)
         reply = c.sql("TABLE tags")[1]
         return reply["rows"] != c.run(query), f"the reply is {reply}, and the problems are {c.status()['problems']}"
-
-
-@bug
-def start_with_wrong_clocks_expires_rows():
-    """All nodes start once with clocks that are 30 days ahead. A row that had a week left is gone for good."""
-    with Cluster(workers=1) as c:
-        c.run("CREATE TABLE t (id INT PRIMARY KEY, until TIMESTAMPTZ) WITH (ttl_expiration_expression = 'until')")
-        c.run("INSERT INTO t VALUES (1, now() + INTERVAL '7 days')")
-        for seconds in (30 * DAY, 0):
-            for name in c.nodes:
-                c.kill(name)
-            with clock_ahead(c, seconds):
-                c.restart()
-            assert c.settles(60)
-            c.run("INSERT INTO t VALUES (2, NULL)")
-        rows = c.run("SELECT id FROM t ORDER BY id")
-        return rows != [[1], [2]], f"the table has {rows}"
 
 
 @bug

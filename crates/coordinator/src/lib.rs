@@ -21,7 +21,7 @@ mod trace;
 pub use config::Config;
 pub use freshet_exchange::Routing;
 pub use log::{
-    BackupError, Census, Copied, Entry, Imported, Ledger, PATIENCE, ReplicaState, back_up, extend_backup, restore,
-    restore_found, unless_failing,
+    BackupError, Census, Copied, Entry, Imported, Ledger, PATIENCE, ReplicaState, Rewound, back_up, extend_backup,
+    restore, restore_found, set_time, unless_failing,
 };
 pub use node::run;

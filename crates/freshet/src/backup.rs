@@ -1,9 +1,9 @@
-//! `freshet backup` and `freshet restore`. Both work on stores alone, and talk to no node.
+//! `freshet backup`, `freshet restore` and `freshet set-time`. They work on stores alone, and talk to no node.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use freshet_coordinator::Copied;
+use freshet_coordinator::{Copied, Rewound};
 use freshet_net::Clock;
 use indicatif::HumanBytes;
 
@@ -37,6 +37,16 @@ pub struct RestoreFlags {
     accept: Vec<String>,
 }
 
+#[derive(clap::Args)]
+pub struct SetTimeFlags {
+    /// The store of the cluster whose time is ahead. All its nodes must be stopped, and it is left as it is
+    #[arg(long, value_name = "STORE")]
+    from: String,
+    /// An empty directory or prefix, which becomes the store of a new cluster
+    #[arg(long)]
+    store: String,
+}
+
 pub async fn back_up(BackupFlags { store, to, cache }: BackupFlags) -> Result<()> {
     let cache_folder = |cluster| cache_root(cache).join(freshet_worker::cache_folder_name(cluster));
     let Copied { public_epoch: epoch, objects, bytes, damaged, .. } =
@@ -51,4 +61,12 @@ pub async fn restore(RestoreFlags { from, store, accept }: RestoreFlags) -> Resu
     let Copied { public_epoch: epoch, objects, bytes, .. } =
         freshet_import::restore(&from, &store, &accept, Clock::System.now()).await?;
     print(format_args!("restored epoch {epoch} to {store}: {objects} objects, {}", HumanBytes(bytes)))
+}
+
+pub async fn set_time(SetTimeFlags { from, store }: SetTimeFlags) -> Result<()> {
+    let Rewound { copied: Copied { public_epoch: epoch, .. }, by, has_stopped_views } =
+        freshet_coordinator::set_time(&from, &store, Clock::System.now()).await?;
+    print(format_args!("set the time back by {} s: {store} has every batch up to epoch {epoch}", by.as_secs()))?;
+    let views = if has_stopped_views { "the stopped views that `freshet status` names, and " } else { "" };
+    print(format_args!("start the nodes on it, and then resume {views}any sinks"))
 }

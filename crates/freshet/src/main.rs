@@ -71,6 +71,8 @@ enum Command {
     Backup(backup::BackupFlags),
     /// Make the store of a new cluster from a backup
     Restore(backup::RestoreFlags),
+    /// Take back a wrong leap of a stopped cluster's time, in a new store that has every batch
+    SetTime(backup::SetTimeFlags),
     /// Import the store of an earlier version, in place, while its cluster is stopped
     Upgrade(upgrade::Flags),
     /// Make, list and revoke clients' tokens
@@ -100,6 +102,7 @@ impl Command {
             Command::Drain(flags) => drain::run(flags).await,
             Command::Backup(flags) => backup::back_up(flags).await,
             Command::Restore(flags) => backup::restore(flags).await,
+            Command::SetTime(flags) => backup::set_time(flags).await,
             Command::Upgrade(flags) => upgrade::run(flags).await,
             Command::Token(flags) => token::run(flags).await,
             Command::Bench(flags) => bench::run(*flags).await,

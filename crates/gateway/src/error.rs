@@ -93,6 +93,12 @@ impl Error {
         Error::new(Kind::Unavailable, "unavailable", message)
     }
 
+    pub fn time_is_ahead() -> Error {
+        let message = "the cluster's time is ahead of the clocks, and would expire a row or make it late too soon";
+        Error::new(Kind::Unavailable, "time_is_ahead", message)
+            .hint("Nothing was applied. Send the rows again once the time is right: see problems in the status.")
+    }
+
     pub fn conflict(message: impl Display) -> Error {
         Error::new(Kind::Conflict, "serialization_failure", message)
     }

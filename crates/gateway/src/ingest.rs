@@ -17,14 +17,14 @@ use freshet_plan::{Catalog, Relation, Table};
 use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write, WriterId, WrittenKeys};
 use freshet_protocol::replay::{Comparison, Likeness, Proof};
 use freshet_protocol::work::Operation;
-use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
+use freshet_protocol::{CatalogVersion, Epoch, TableId};
 use freshet_rows::{Codec, key_hash};
 use freshet_uplink::{Room, Unanswered, UnstoredWrite, Upload};
 
 use crate::error::OUTCOME_UNKNOWN;
 use crate::slices::encode_slices;
 use crate::turns::Turn;
-use crate::{Error, EventTimes, Gateway, Grant, Kind, Result};
+use crate::{Error, EventTimes, Gateway, Grant, Kind, Present, Result};
 
 /// An event time further ahead than this is from a wrong clock, or from another time zone. A nearer one moves the
 /// watermark as far as the epoch's own time would.
@@ -225,13 +225,13 @@ impl Admission {
         decode: impl FnOnce(&Table, &mut dyn FnMut(Vec<ArrayRef>)) -> Result<()> + Send + 'static,
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
-        let horizon = self.gateway.uplink.now() + FUTURE_MAX;
+        let present = self.gateway.present();
         let tried = (id, self.table().1.alterations.version);
         let (read, writer, arrived, marks) = (self.read, self.writer, self.arrived, self.marks);
         let proof = self.proof;
         let prepare = move || {
             let table = &version.catalog.tables[&id];
-            let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
+            let mut write = pack(id, table, destination.operation, Vec::new(), present);
             let (mut keys, mut times) = (Keys::Hashes(Vec::new()), EventTimes::default());
             decode(table, &mut |columns| {
                 add_keys(
@@ -243,7 +243,7 @@ impl Admission {
                 times.add(table, &columns);
                 write.slices.extend(encode_slices(&columns));
             })?;
-            write.event_times = times.bounds(horizon);
+            write.event_times = times.bounds(present);
             let keys = vec![WrittenKeys { table: id, keys, is_checked: read.is_some() }];
             let batch =
                 Batch { sequence: destination.sequence, proof, marks, keys, read, writer, arrived, ..Batch::default() };
@@ -295,6 +295,7 @@ impl Admission {
             }
             Verdict::Stopped(_) => Err(Error::table_stopped(format!("\"{}\" is stopped", self.destination.table))),
             Verdict::Overloaded => Err(Error::overloaded("the cluster is too far behind for more input")),
+            Verdict::TimeIsAhead => Err(Error::time_is_ahead()),
             Verdict::TooManyProducers => {
                 Err(Error::new(Kind::Forbidden, "too_many_producers", "the token has used up its producer names")
                     .hint("Go on under a name that it has used, or ask for a token with another name."))
@@ -393,16 +394,16 @@ fn grow(room: &mut Room, bytes: usize) -> Result<()> {
     })
 }
 
-/// Encodes slices for the store. Event times beyond `horizon` are from the future, and hardly move the watermark.
+/// Encodes slices for the store.
 pub fn pack(
     id: TableId,
     table: &Table,
     operation: Operation,
     pieces: Vec<Vec<ArrayRef>>,
-    horizon: Timestamp,
+    present: Present,
 ) -> UnstoredWrite {
     let mut times = EventTimes::default();
     pieces.iter().for_each(|columns| times.add(table, columns));
     let slices = pieces.iter().flat_map(|columns| encode_slices(columns)).collect();
-    Write { table: id, altered: table.alterations.version, operation, event_times: times.bounds(horizon), slices }
+    Write { table: id, altered: table.alterations.version, operation, event_times: times.bounds(present), slices }
 }

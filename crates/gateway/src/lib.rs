@@ -43,7 +43,7 @@ pub use copies::views_awaiting_copies;
 pub use error::{Error, KeyViolation, Kind, Result};
 pub use freshet_sharing::TEAMS_FROM_WORKERS;
 pub use ingest::{Acknowledgement, Admission, Destination, FUTURE_MAX, encode_keys, hash_key, pack};
-pub use late::EventTimes;
+pub use late::{EventTimes, Present};
 pub use limits::{Cores, MEMORY_BYTES_MIN, Memory, hold_text};
 pub use listener::{Connections, Listener, Place};
 pub use live::LiveSql;

@@ -199,7 +199,8 @@ impl Gateway {
         }
         let state_of_default = cluster.state;
         let sources = self.source_lags(&version.catalog, visible.epoch);
-        if cluster.state == ClusterState::Healthy && sources.iter().any(SourceLag::is_unhealthy) {
+        let is_degraded = self.uplink.clock().is_ahead() || sources.iter().any(SourceLag::is_unhealthy);
+        if cluster.state == ClusterState::Healthy && is_degraded {
             cluster.state = ClusterState::Degraded;
         }
         let trouble = self.uplink.store().trouble();

@@ -178,7 +178,7 @@ pub struct Write<S = Slice> {
     pub event_times: EventBounds,
 }
 
-/// What the coordinator must know of a write's values in the table's watermark column.
+/// What the coordinator must know of a write's values in the table's watermark column, and of its rows' expiry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EventBounds {
     pub oldest: Option<Timestamp>,
@@ -186,6 +186,8 @@ pub struct EventBounds {
     pub newest: Option<Timestamp>,
     /// They are all in the future, and some are near enough to be from a sender in another time zone.
     pub is_ahead: bool,
+    /// The earliest expiry among its rows that the [calendar](Times::calendar) has yet to come to.
+    pub next_expiry: Option<Timestamp>,
 }
 
 /// A batch's place in its producer's stream. It applies only if `first` follows the last applied batch's `last`.
@@ -223,6 +225,8 @@ pub struct Times {
     pub cluster: Timestamp,
     /// What most of the nodes' clocks show. Unlike the other, it jumps and goes back with them.
     pub calendar: Timestamp,
+    /// Whether the cluster's time is certainly ahead of most clocks, so that it expires rows before they are due.
+    pub is_ahead: bool,
 }
 
 /// Begins the name of each producer of a token that is no administrator's. The token's name follows, and then `:` or `/`.
@@ -391,6 +395,8 @@ pub enum Verdict {
     Stopped(TableId),
     /// Its producer is new, and belongs to a token that has all the producers that it may.
     TooManyProducers,
+    /// The cluster's time [is ahead](Times::is_ahead), and only that would expire one of its rows, or make it late.
+    TimeIsAhead,
     /// For a batch with a proof, with the epoch of the producer's newest batch.
     Compared(Epoch, crate::replay::Comparison),
 }

@@ -222,7 +222,7 @@ pub enum ClusterState {
     Recovering,
     Overloaded,
     Unavailable,
-    /// The cluster is well, but a source is stalled or far behind. Only gateways say so.
+    /// The cluster is well, but a source is stalled or far behind, or the cluster's time is ahead. Only gateways say so.
     Degraded,
 }
 

@@ -141,7 +141,12 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
 
 /// The log is short, and no segment is left that no view could be built from. Retention goes by sealed time, which
 /// runs slow after a leader whose clock was ahead.
+///
+/// A leap pins all that, for longer than a run lasts if the clocks are far apart. Any other pin must run out.
 fn is_tidy(world: &World, history: &History) -> bool {
+    if world.scenario.clock_skew > RECOVERY_MAX && world.bucket.references().is_pinned() {
+        return true;
+    }
     let now = history.epochs.values().next_back().map(|seen| seen.work.time).unwrap_or_default();
     let inputs =
         history.epochs.values().flat_map(|seen| seen.inputs.values().map(|(input, _)| (input, seen.work.time)));

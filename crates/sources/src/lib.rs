@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use arrow::array::ArrayRef;
 use freshet_gateway::sources::{Admitted, Probe, Report};
-use freshet_gateway::{Error, FUTURE_MAX, Gateway, Kind, Result, pack};
+use freshet_gateway::{Error, Gateway, Kind, Result, pack};
 use freshet_plan::{Catalog, Table};
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::work::Operation;
@@ -168,12 +168,12 @@ impl Context {
 
     /// Encodes slices for the store. This is CPU-heavy, so call it on the gateway's `cores`.
     fn pack(&self, id: TableId, table: &Table, operation: Operation, slices: Vec<Vec<ArrayRef>>) -> UnstoredWrite {
-        pack(id, table, operation, slices, self.horizon())
+        pack(id, table, operation, slices, self.gateway.present())
     }
 
     /// Event times beyond this one are from the future.
     fn horizon(&self) -> Timestamp {
-        self.gateway.uplink.now() + FUTURE_MAX
+        self.gateway.present().horizon
     }
 
     /// Seals a batch. Returns `false`, having changed nothing, if another gateway has moved its producer's position.
@@ -185,6 +185,7 @@ impl Context {
             Verdict::Stopped(_) => Err(Error::table_stopped("a table that it feeds is stopped")),
             Verdict::Conflict => Err(Error::unavailable("others keep writing the rows whose values its records keep")),
             Verdict::Compared(..) => unreachable!("a source's batch has no proof"),
+            Verdict::TimeIsAhead => Err(Error::time_is_ahead()),
             Verdict::Overloaded | Verdict::TooManyProducers => Err(Error::overloaded("the cluster is too far behind")),
         }
     }

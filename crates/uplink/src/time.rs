@@ -32,6 +32,8 @@ struct Calendar {
     /// A word that fits neither that nor this machine's clock. It may have been held up, as while this process was paused,
     /// or be from a new leader that has heard only its own clock.
     doubted: Option<(Timestamp, Instant)>,
+    /// As [`Times::is_ahead`].
+    is_behind_cluster: bool,
 }
 
 impl Calendar {
@@ -86,14 +88,20 @@ impl ClusterClock {
         if own.agrees_with(told) || own > told && at.elapsed() > DELAY_MAX { own } else { told }
     }
 
+    /// Whether the leader has last said that the cluster's time is ahead of the clocks.
+    pub fn is_ahead(&self) -> bool {
+        self.calendar.lock().unwrap().is_behind_cluster
+    }
+
     /// The cluster's time by the leader's last word, whatever this machine's clock has done since.
     pub(crate) fn kept(&self) -> Option<Timestamp> {
         self.heard.lock().unwrap().filter(|heard| heard.is_present).map(|heard| heard.time + heard.at.elapsed())
     }
 
     /// The leader has said that these are the times now.
-    pub(crate) fn heard(&self, Times { cluster, calendar }: Times) {
+    pub(crate) fn heard(&self, Times { cluster, calendar, is_ahead }: Times) {
         self.calendar.lock().unwrap().hear(calendar, self.own.now());
+        self.calendar.lock().unwrap().is_behind_cluster = is_ahead;
         self.note(cluster, true);
     }
 
@@ -115,7 +123,7 @@ mod tests {
     use super::*;
 
     fn both(time: Timestamp) -> Times {
-        Times { cluster: time, calendar: time }
+        Times { cluster: time, calendar: time, is_ahead: false }
     }
 
     #[tokio::test(start_paused = true)]
@@ -123,7 +131,7 @@ mod tests {
         let day = |number: u64| Timestamp(0) + Duration::from_secs(86_400 * number);
         for (own, cluster) in [(0, 1), (2, 1), (1, 0), (1, 2)] {
             let clock = ClusterClock::new(Clock::Simulated { origin: day(own), at: Instant::now() });
-            clock.heard(Times { cluster: day(cluster), calendar: day(1) });
+            clock.heard(Times { cluster: day(cluster), calendar: day(1), is_ahead: cluster > 1 });
             assert_eq!((clock.calendar(), clock.kept()), (day(1), Some(day(cluster))));
             tokio::time::sleep(2 * DELAY_MAX).await;
             assert_eq!(clock.calendar(), day(own.max(1)) + 2 * DELAY_MAX, "without a leader");

@@ -336,6 +336,7 @@ impl Leader {
         records.splice(0..0, merged.map(Record::Merged));
         let strictest = &self.crews[&self.strictest_crew(now).id].admission;
         let leap = self.timekeeper.unrecorded_leap;
+        self.sealer.wrong_times = self.timekeeper.times(now).filter(|times| times.is_ahead);
         let mut seal = time
             .filter(|_| !self.is_resting())
             .and_then(|time| self.sealer.seal(now, (time, leap), &self.ledger, strictest));

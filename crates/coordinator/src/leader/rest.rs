@@ -87,7 +87,7 @@ impl Leader {
             return;
         }
         let sealed = self.ledger.sealed();
-        let time = self.timekeeper.times(now).map(|times| times.cluster);
+        let time = self.timekeeper.times(now).filter(|times| !times.is_ahead).map(|times| times.cluster);
         let Some(time) = time.filter(|time| self.is_at_ease(now) && !self.has_work_by(*time)) else {
             return self.rest.disturb(now);
         };

@@ -1,6 +1,6 @@
 //! Keeps the cluster's time, which stamps each epoch and is the value of `now()`.
 //!
-//! That time never goes back, so following a clock that is ahead would empty windows and expire rows for good. It
+//! That time never goes back, so following a clock that is ahead would empty windows and expire rows. It
 //! therefore passes as the leader's monotonic clock does, and the nodes' wall clocks only steer it:
 //!
 //! - It follows the median of those clocks, so a minority can't move it by more than a few seconds.
@@ -21,9 +21,9 @@ use tokio::time::Instant;
 
 /// While the cluster's time is ahead of the clocks, it passes at this rate, so that windows go on moving.
 const RATE_MIN: f64 = 0.9;
-/// A jump of all clocks is followed once it has lasted as long as it is large, or this long. A longer wait outlasts more
-/// mistakes, but leaves `now()` behind for longer after a machine has slept.
-const LEAP_WAIT_MAX: Duration = Duration::from_secs(300);
+/// A jump of all clocks is followed once it has lasted this long. A longer wait outlasts more mistakes, but leaves `now()`
+/// behind for longer after a machine has slept.
+const LEAP_WAIT: Duration = Duration::from_secs(300);
 /// After the first other node has spoken, a new leader waits this long for a gateway and most of the workers.
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
 /// And this long for a third clock, if the only two do not agree. It then goes by the earlier until a third comes.
@@ -128,7 +128,21 @@ impl Timekeeper {
     /// The times as of the last [`Timekeeper::advance`], and what has passed since.
     pub fn times(&self, now: Instant) -> Option<Times> {
         let calendar = self.calendar(now).filter(|_| !self.is_held)?;
-        Some(Times { cluster: self.cluster.project(now), calendar })
+        let cluster = self.cluster.project(now);
+        Some(Times { cluster, calendar, is_ahead: self.is_ahead(now, cluster) })
+    }
+
+    /// Whether most clocks are behind the cluster's time. Others' messages may have been held up, so unless the leader's
+    /// own clock is behind too, that must have lasted.
+    fn is_ahead(&self, now: Instant, cluster: Timestamp) -> bool {
+        let is_behind = |clock: &NodeClock| {
+            let shown = clock.reading.project(now);
+            shown < cluster && !shown.agrees_with(cluster)
+        };
+        let is_own_behind = self.clocks.get(&None).is_some_and(is_behind);
+        let is_sure = |clock: &NodeClock| is_own_behind || clock.wrong_since.is_some_and(|it| now - it >= REPORT_AFTER);
+        let behind = self.clocks.values().filter(|clock| is_behind(clock) && is_sure(clock)).count();
+        behind >= 2 && 2 * behind > self.clocks.len()
     }
 
     /// What most clocks show. If they are evenly split, the cluster's time decides. Where that can't, the later is taken,
@@ -194,7 +208,7 @@ impl Timekeeper {
             slowest
         } else if times.len() < 2 {
             steady
-        } else if now - leap_due_since < wanted.since(steady).min(LEAP_WAIT_MAX) {
+        } else if now - leap_due_since < LEAP_WAIT {
             self.leap_due_since = Some(leap_due_since);
             steady
         } else {
@@ -235,9 +249,13 @@ impl Timekeeper {
         };
         let named = wrong.iter().take(NAMES_MAX).map(describe).reduce(|all, next| format!("{all}, {next}"))?;
         let consequence = if self.leap_due_since.is_some() {
-            format!("Unless a clock is set back, now() follows within {} s", LEAP_WAIT_MAX.as_secs())
+            format!("Unless a clock is set back, now() follows within {} s", LEAP_WAIT.as_secs())
         } else if self.clocks.len() == 1 && self.calendar(now)? > time {
             "now() follows no jump that only one clock has made".to_owned()
+        } else if self.is_ahead(now, time) {
+            "now() never goes back, so it passes slowly, and rows that only it would expire are refused. If the clocks are \
+             right, stop all nodes and run freshet set-time"
+                .to_owned()
         } else if wrong.len() == self.clocks.len() {
             "now() never goes back, so it passes slowly until the clocks have caught up".to_owned()
         } else {
@@ -309,6 +327,10 @@ mod tests {
             (times.calendar - self.elapsed).0 / 1_000_000 - START
         }
 
+        fn is_ahead(&self) -> bool {
+            self.keeper.times(self.began + self.elapsed).unwrap().is_ahead
+        }
+
         fn problem(&self) -> String {
             self.keeper.problem(self.began + self.elapsed).unwrap_or_default()
         }
@@ -321,7 +343,7 @@ mod tests {
             errors[node] = error;
             let name = ["the leader", "n1", "n2"][node];
             for _ in 0..2 {
-                assert_eq!(cluster.run(900, &errors), Some(0));
+                assert_eq!((cluster.run(900, &errors), cluster.is_ahead()), (Some(0), false));
                 assert!(cluster.problem().contains(&format!("{name} is {DAY} s")), "{}", cluster.problem());
                 assert_eq!((cluster.run(1, &[0; 3]), cluster.problem()), (Some(0), String::new()));
             }
@@ -341,8 +363,8 @@ mod tests {
     fn a_jump_of_all_clocks_is_followed_only_if_it_lasts() {
         let mut cluster = Cluster::after_downtime(0);
         cluster.run(1, &[0; 3]);
-        for _ in 0..3 {
-            assert_eq!(cluster.run(290, &[DAY; 3]), Some(0));
+        for error in [DAY, 40, DAY] {
+            assert_eq!(cluster.run(290, &[error; 3]), Some(0));
             assert!(cluster.problem().contains("now() follows"));
             assert_eq!(cluster.run(1, &[0; 3]), Some(0));
         }
@@ -404,8 +426,8 @@ mod tests {
     fn time_goes_on_after_a_leader_whose_clock_was_ahead_and_comes_right() {
         let mut cluster = Cluster::after_downtime(-60);
         assert_eq!(cluster.run(100, &[0; 3]), Some(50));
-        assert!(cluster.problem().contains("passes slowly"));
-        assert_eq!(cluster.run(510, &[0; 3]), Some(0));
+        assert!(cluster.problem().contains("passes slowly") && cluster.is_ahead());
+        assert_eq!((cluster.run(510, &[0; 3]), cluster.is_ahead()), (Some(0), false));
     }
 
     #[test]

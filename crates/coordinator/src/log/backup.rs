@@ -58,6 +58,25 @@ pub enum BackupError {
          Let this command write and delete log/lease-* in the cluster's store"
     )]
     Outrun(String),
+    #[error("a coordinator is still writing to {0}. Stop all nodes, and run this again. Nothing was written")]
+    Running(String),
+    #[error(
+        "a coordinator wrote to {from} meanwhile, so {to} may lack batches. Delete it, stop all nodes, and run this again"
+    )]
+    WentOn { from: String, to: String },
+    #[error("the cluster's time is not ahead of this machine's clock, so there is nothing to set. Nothing was written")]
+    NotAhead,
+    #[error(
+        "the cluster's time is {} s ahead of this machine's clock, but the store has kept nothing from before that. If this \
+         clock is right, restore a backup from before the leap. Nothing was written",
+        .0.as_secs()
+    )]
+    Unpinned(Duration),
+    #[error(
+        "since the leap, a keyed table was altered and then a pool was divided into teams, which can't be replayed. Restore a \
+         backup from before the leap. Nothing was written"
+    )]
+    Unreplayable,
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -268,11 +287,11 @@ fn cluster_of(source: &Found) -> Result<ClusterId, BackupError> {
     }
 }
 
-fn usual_config() -> Config {
+pub(super) fn usual_config() -> Config {
     Config::new("".into(), "".into())
 }
 
-fn log_of(config: &Config, store: &Store) -> Log {
+pub(super) fn log_of(config: &Config, store: &Store) -> Log {
     Log::new(store.clone(), config.log_block_entries)
 }
 
@@ -299,6 +318,7 @@ async fn visit_live_objects(
             // A twin B has nothing that twin A lacks, and would double the size of the copy.
             ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);
             ledger.replicas.0.values_mut().for_each(|replica| replica.partial = None);
+            ledger.pins.clear();
             tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
             let live = collector.live(&ledger).await;
             Ok::<_, StoreError>((ledger, live))

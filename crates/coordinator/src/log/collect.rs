@@ -2,7 +2,7 @@
 //!
 //! It judges by any durable ledger, however old, and needs no leadership: what a ledger does not refer to, and is too
 //! old to be named later, no later ledger refers to either. A backup of an earlier ledger may, so what its
-//! [lease](super::lease) claims is spared.
+//! [lease](super::lease) claims is spared. So is what the ledger before a [leap](super::leaps) needs, and all input since.
 //!
 //! State is judged by its [author](freshet_protocol::author) and not by its age, so a replica that stands still keeps only
 //! its own objects. A ledger knows nothing of later generations, so the log is read to its end before state is deleted.
@@ -44,11 +44,19 @@ pub struct Collector {
     garbage: Vec<ObjectKey>,
     judged_at: Option<(Position, Generation)>,
     leases: Leases,
+    /// By the entries of the ledger's pins.
+    pinned: BTreeMap<u64, Pinned>,
     /// The garbage that a lease kept from the last deletion, each with where the first ledger ended that did not need it.
     spared: BTreeMap<ObjectKey, u64>,
     /// Whether the last round came to its end.
     has_finished: bool,
     has_seen_young: bool,
+}
+
+/// The ledger before a leap, and its [`Live::objects`].
+struct Pinned {
+    ledger: Ledger,
+    objects: BTreeSet<ObjectKey>,
 }
 
 struct Settled {
@@ -106,6 +114,7 @@ impl Collector {
             garbage,
             judged_at,
             leases,
+            pinned: BTreeMap::new(),
             spared,
             has_finished,
             has_seen_young,
@@ -128,13 +137,30 @@ impl Collector {
         (self.has_finished, self.has_seen_young) = (false, false);
         self.delete_garbage(ledger).await?;
         self.judged_at = Some((ledger.position(), ledger.generation));
-        let live = self.survey(ledger).await?;
+        self.follow_pins(ledger).await?;
+        let mut live = self.survey(ledger).await?;
+        live.objects.extend(self.pinned.values().flat_map(|pinned| &pinned.objects));
         let digests = retention_digests(ledger, self.settled.keys().copied());
         self.settled.retain(|window, settled| digests[window] == Some(settled.digest));
         for kind in Kind::ALL {
             self.find_garbage(kind, ledger, &live).await?;
         }
         self.has_finished = true;
+        Ok(())
+    }
+
+    async fn follow_pins(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
+        if self.pinned.extract_if(.., |entry, _| ledger.pins.iter().all(|pin| pin.entry != *entry)).count() > 0 {
+            // A window may have been settled by what only the pin retained.
+            self.settled.clear();
+        }
+        for pin in &ledger.pins {
+            if !self.pinned.contains_key(&pin.entry) {
+                let ledger = self.log.load_pinned(pin).await?;
+                let objects = self.survey(&ledger).await?.objects;
+                self.pinned.insert(pin.entry, Pinned { ledger, objects });
+            }
+        }
         Ok(())
     }
 
@@ -146,6 +172,9 @@ impl Collector {
             Kind::State => key.born > newest || live.is_pending(key.nonce),
             _ => key.born >= orphaned_before && key.begun() >= ledger.abandoned_before,
         };
+        // The entries since a pin name only what its ledger could still expect.
+        let pinned_since = self.pinned.values().next().map(|oldest| oldest.ledger.orphaned_before(self.orphan_epochs));
+        let is_pinned = |key: ObjectKey| kind != Kind::State && pinned_since.is_some_and(|since| key.born >= since);
         let (mut halves, mut counts) = ([BTreeSet::new(), BTreeSet::new()], BTreeMap::<u64, u64>::new());
         let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);
         // The windows with an object that this round does not compare with the pages, or that is garbage.
@@ -153,7 +182,7 @@ impl Collector {
         let sort = |key: ObjectKey| {
             let window = window_of(key.born);
             *counts.entry(window).or_default() += 1;
-            if live.objects.contains(&key) {
+            if live.objects.contains(&key) || is_pinned(key) {
                 unsettled.insert(window);
             } else if can_still_be_named(key) {
                 self.has_seen_young |= kind == Kind::Segment && key.begun() < newest;
@@ -172,11 +201,13 @@ impl Collector {
         if kind == Kind::Segment {
             self.cursor = cuts[1].or(cuts[0]);
             let first_key = |born| ObjectKey { kind, born, nonce: 0 };
-            let may_have_candidate = |page: &&PageRef| {
-                candidates.range(first_key(page.born.start)..first_key(page.born.end)).next().is_some()
-            };
-            let pages = ledger.pages.iter().filter(may_have_candidate).map(|page| page.extent).collect();
-            self.visit_retained(ledger, pages, |key| _ = candidates.remove(&key)).await?;
+            for ledger in std::iter::once(ledger).chain(self.pinned.values().map(|pinned| &pinned.ledger)) {
+                let may_have_candidate = |page: &&PageRef| {
+                    candidates.range(first_key(page.born.start)..first_key(page.born.end)).next().is_some()
+                };
+                let pages = ledger.pages.iter().filter(may_have_candidate).map(|page| page.extent).collect();
+                self.visit_retained(ledger, pages, |key| _ = candidates.remove(&key)).await?;
+            }
             unsettled.extend(candidates.iter().map(|key| window_of(key.born)));
 
             // A count changes if an upload lands late. The next round then looks at that window's names.

@@ -153,6 +153,8 @@ pub struct Seal {
     pub resuming: Vec<TableId>,
     /// The rows that admission then allowed to wait. The next leader starts from it.
     pub window: u64,
+    /// How far its time is ahead of most nodes' clocks. It is zero if they agree with it.
+    pub ahead_by: Duration,
 }
 
 /// When a table or a key was last written, and by which SQL session.

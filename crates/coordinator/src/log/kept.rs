@@ -35,6 +35,11 @@ impl Keep {
         self.items.iter().filter_map(|(kept, checkpoint)| Some((kept.id, checkpoint.as_ref()?)))
     }
 
+    /// Gives out no id that the other has given out.
+    pub(super) fn skip_ids_of(&mut self, other: &Keep) {
+        self.next_id = self.next_id.max(other.next_id);
+    }
+
     /// Whether a build can still have what it was planned with.
     pub fn has(&self, resumed: &Resumed) -> bool {
         resumed.views.iter().all(|(origin, id)| {

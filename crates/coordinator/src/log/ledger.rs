@@ -13,6 +13,7 @@ use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, TeamId
 use serde::{Deserialize, Serialize};
 
 use super::kept::Keep;
+use super::leaps::Pin;
 use super::{Build, Entry, LastWrite, PageRef, Reach, Record, Replicas, Seal};
 
 /// A gateway can still learn the time and the catalog of this many epochs, and of all that are younger than
@@ -57,6 +58,8 @@ pub struct Ledger {
     pub numbered_from: Option<Timestamp>,
     /// As [`Work::leaps`], of the newest epoch.
     pub leaps: Arc<[Leap]>,
+    /// The leaps that can still be taken back, oldest first.
+    pub pins: Vec<Pin>,
     /// The most recent.
     pub late_batches: VecDeque<LateBatch>,
     pub recent: VecDeque<Sealed>,
@@ -284,7 +287,9 @@ impl Ledger {
             builds,
             resuming,
             window,
+            ahead_by: _,
         } = seal;
+        self.update_pins(seal);
         self.window = *window;
         self.leaps.clone_from(&work.leaps);
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");

@@ -19,10 +19,12 @@ mod held;
 mod history;
 mod kept;
 mod latency;
+mod leaps;
 mod lease;
 mod ledger;
 mod merge;
 mod replica;
+mod rewind;
 mod skipping;
 #[cfg(test)]
 mod tests;
@@ -44,11 +46,14 @@ pub use entry::*;
 pub use freshet_protocol::work::{Page, PastEpoch};
 pub use history::{PageRef, write_page};
 use latency::Latency;
+#[cfg(test)]
+pub use leaps::LEAPS_MAX;
 pub use ledger::Ledger;
 #[cfg(test)]
 pub use ledger::Table;
 pub use merge::{Census, Merge, Merged};
 pub use replica::{ReplicaLedger, ReplicaState, Replicas};
+pub use rewind::{Rewound, set_time};
 
 const ENTRIES: &str = "log";
 const SNAPSHOTS: &str = "snapshots";
@@ -340,7 +345,8 @@ impl Log {
         self.compact_after(ledger, self.block_entries).await;
     }
 
-    /// Stores a snapshot if there are so many entries after the last, and deletes what that one already covered.
+    /// Stores a snapshot if there are so many entries after the last, and deletes what that one already covered, unless
+    /// it is [pinned](leaps).
     /// So two calls that ask for none leave only the log's last block.
     pub async fn compact_after(&self, ledger: &Ledger, entries_min: u64) {
         let snapshots = self.numbers(SNAPSHOTS).await;
@@ -351,14 +357,16 @@ impl Log {
         if ledger.next_entry > covered {
             self.store.set(&path(SNAPSHOTS, ledger.next_entry), ledger).await;
         }
+        let pinned = Vec::from_iter(ledger.pins.iter().map(|pin| pin.snapshot_among(&snapshots)));
         // The last entry always stays, since it shows that the log has not lost its end.
-        let kept_block = covered.min(ledger.next_entry - 1) / self.block_entries;
+        let kept_block = pinned.iter().copied().fold(covered.min(ledger.next_entry - 1), u64::min) / self.block_entries;
         let mut old = self.numbers(ENTRIES).await;
         old.retain(|number| number / self.block_entries < kept_block);
         for block in old.first().map_or(kept_block, |number| number / self.block_entries)..kept_block {
             self.store.set(&path(RETIRED, block), &()).await;
         }
-        let snapshots = snapshots.into_iter().filter(|&number| number < covered).map(|number| path(SNAPSHOTS, number));
+        let snapshots = snapshots.into_iter().filter(|number| *number < covered && !pinned.contains(number));
+        let snapshots = snapshots.map(|number| path(SNAPSHOTS, number));
         self.store.delete(old.into_iter().map(|number| path(ENTRIES, number)).chain(snapshots).collect()).await;
         if self.store.is_directory() {
             self.retire_eras(kept_block).await;

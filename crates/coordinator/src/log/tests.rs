@@ -27,6 +27,7 @@ use crate::seal::Builder;
 
 mod authors;
 mod backlogs;
+mod leaps;
 mod leases;
 mod merges;
 
@@ -110,6 +111,7 @@ impl Writer {
             builds: Default::default(),
             resuming,
             window: 0,
+            ahead_by: Duration::ZERO,
         }
     }
 

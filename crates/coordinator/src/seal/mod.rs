@@ -16,13 +16,14 @@ mod refusals;
 mod replays;
 mod rounds;
 mod row_cost;
+mod wrong_time;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{
-    Batch, BuildChange, CatalogChange, Keys, LateBatch, Sequence, TableRules, Ticket, Verdict, Write, WriterId,
+    Batch, BuildChange, CatalogChange, Keys, LateBatch, Sequence, TableRules, Ticket, Times, Verdict, Write, WriterId,
 };
 use freshet_protocol::replay::Likeness;
 use freshet_protocol::work::{Input, Work};
@@ -66,8 +67,6 @@ const SWAMPED_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A producer with several batches in flight may have one overtake another. It waits this long for its turn.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(500);
-/// Every epoch repeats its leaps. Beyond this many, the shortest counts as time that has passed.
-const LEAPS_MAX: usize = 16;
 
 /// Whom a verdict goes to.
 pub type Asker = (Peer, Ticket);
@@ -113,6 +112,8 @@ pub struct Sealer {
     pub default_computed: Epoch,
     /// No epochs are being sealed, so the results of every team stand still.
     pub is_paused: bool,
+    /// The two times, while the cluster's is ahead of the clocks.
+    pub wrong_times: Option<Times>,
     /// Decided, and to be sent once the next entry is durable.
     pub verdicts: Vec<(Asker, Verdict)>,
 }
@@ -189,6 +190,7 @@ impl Sealer {
             replica_computed: Epoch(0),
             default_computed: Epoch(0),
             is_paused: false,
+            wrong_times: None,
             verdicts: Vec::new(),
         }
     }
@@ -356,7 +358,7 @@ impl Sealer {
             epoch,
             renumbered_from: None,
             time,
-            leaps: leaps(ledger, Leap { to: time, length: leap }),
+            leaps: ledger.leaps_with(Leap { to: time, length: leap }),
             catalog,
             watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark?))).collect(),
             kept_versions: ledger.kept_versions(),
@@ -372,6 +374,7 @@ impl Sealer {
         };
         Some(Seal {
             window: admission.window(),
+            ahead_by: self.wrong_times.map_or(Duration::ZERO, |times| time.since(times.calendar)),
             builds,
             resuming,
             work: Arc::new(work),
@@ -450,6 +453,7 @@ impl Sealer {
             None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => {
                 Some(Verdict::Overloaded)
             }
+            None if self.is_lost_to_wrong_time(batch, ledger) => Some(Verdict::TimeIsAhead),
             None => self.writes.conflict_with(batch, ledger.sealed().time).then_some(Verdict::Conflict),
         }
     }
@@ -528,6 +532,7 @@ impl Sealer {
                 None if !exists => Verdict::Unknown,
                 None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
+                None if self.is_lost_to_wrong_time(&batch, ledger) => Verdict::TimeIsAhead,
                 None if self.refusals.supersede(&batch, catalog_changed) => Verdict::Overloaded,
                 None if self.writes.conflict_with(&batch, ledger.sealed().time) || self.locks.block(&batch) => {
                     Verdict::Conflict
@@ -600,23 +605,6 @@ impl Sealer {
         self.turns.advance(self.offers.front().map(|offer| offer.turn));
         self.oldest = self.offers.iter().map(|offer| offer.since).min();
     }
-}
-
-/// The ledger's leaps that still matter, and the new one unless it is empty.
-fn leaps(ledger: &Ledger, new: Leap) -> Arc<[Leap]> {
-    let mut leaps = ledger.leaps.to_vec();
-    // A backfill goes by the retention at its own beginning.
-    if ledger.builds.is_empty() && !leaps.is_empty() {
-        let (now, tables) = (ledger.sealed().time, ledger.tables.values());
-        let histories = tables.clone().filter_map(|table| Some(now.ago(table.rules.history?, &leaps)));
-        let expired = tables.filter_map(|table| table.expired_at(now, &leaps)).chain(histories).min();
-        leaps.retain(|leap| expired.is_none_or(|expired| expired < leap.to));
-        leaps.sort_by_key(|leap| std::cmp::Reverse(leap.length));
-        leaps.truncate(LEAPS_MAX);
-        leaps.sort_by_key(|leap| leap.to);
-    }
-    leaps.extend((!new.length.is_zero()).then_some(new));
-    leaps.into()
 }
 
 impl Intake {

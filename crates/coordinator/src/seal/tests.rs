@@ -3,7 +3,7 @@ use freshet_protocol::work::{Operation, Slice};
 use freshet_protocol::{CatalogVersion, Extent, Kind, TeamId, Term};
 
 use super::*;
-use crate::log::{Entry, Record};
+use crate::log::{Entry, LEAPS_MAX, Record};
 
 /// A leader whose entries are durable, and whose epochs are computed, at once.
 struct Bench {

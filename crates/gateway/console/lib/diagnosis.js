@@ -49,6 +49,8 @@ export function diagnose(status) {
   if (status.bottleneck) return `Ingestion is held back by ${status.bottleneck}.`;
   if (slow.length > 0) return `Everybody waits for ${some(slow)}, whose vnodes are being moved away.`;
   const [late] = status.sources.toSorted((a, b) => b.source_lag_ms - a.source_lag_ms);
+  const clocks = status.problems.find((problem) => problem.includes("set-time"));
+  if (status.state === "degraded" && clocks) return clocks;
   if (status.state === "degraded" && late) return `The source of ${late.table} is ${sourceLag(late.source_lag_ms)}.`;
   if (!isBehind(status)) return troubleApart(status);
 

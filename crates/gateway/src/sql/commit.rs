@@ -37,7 +37,7 @@ use super::{Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
 use crate::ingest::{STATEMENT_KEYS_MAX, add_keys, hash_key};
 use crate::slices::encode_slices;
-use crate::{Error, EventTimes, FUTURE_MAX, Result, pack};
+use crate::{Error, EventTimes, Present, Result, pack};
 
 /// How often a commit with DDL tells the coordinator that it is still running.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
@@ -151,9 +151,9 @@ impl Session {
             return self.define_now(&running, ddl, Some(scope), None).await;
         }
         let uplink = self.gateway.uplink.clone();
-        let horizon = uplink.now() + FUTURE_MAX;
+        let present = self.gateway.present();
         let (parts, mut upload) =
-            running.compute(move || Ok(encode(&mut parts, horizon)).map(|it| (parts, it))).await?;
+            running.compute(move || Ok(encode(&mut parts, present)).map(|it| (parts, it))).await?;
         upload.batch.writer = Some(self.writer);
         let staging = (upload.bytes() > WRITE_BYTES_MAX).then(|| uplink.staging());
         if staging.is_some() {
@@ -225,18 +225,18 @@ impl Session {
     }
 }
 
-fn encode(parts: &mut [Part], horizon: Timestamp) -> Upload {
+fn encode(parts: &mut [Part], present: Present) -> Upload {
     let (mut batch, mut writes) = (Batch::default(), Vec::<UnstoredWrite>::new());
     for Part { id, table, writes: own, times } in parts {
         let (mut keys, types) = (Keys::Hashes(Vec::new()), types_of(table));
         for operation in [Operation::Delete, Operation::Insert] {
-            let mut write = pack(*id, table, operation, Vec::new(), horizon);
+            let mut write = pack(*id, table, operation, Vec::new(), present);
             for rows in own.batches(operation, &types) {
                 add_keys(&mut keys, table, &rows.columns, STATEMENT_KEYS_MAX);
                 times.add(table, &rows.columns);
                 write.slices.extend(encode_slices(&rows.columns));
             }
-            write.event_times = times.bounds(horizon);
+            write.event_times = times.bounds(present);
             writes.extend(Some(write).filter(|write| !write.slices.is_empty()));
         }
         batch.keys.push(WrittenKeys { table: *id, keys, is_checked: own.read.is_some() });
@@ -280,6 +280,7 @@ impl Commit {
             Verdict::Applied(epoch) => self.applied = Some(epoch),
             Verdict::Conflict => _ = self.first_conflict.get_or_insert_with(Instant::now),
             Verdict::Stopped(id) => return Err(Error::table_stopped(format!("\"{}\" is stopped", name(id)))),
+            Verdict::TimeIsAhead => return Err(Error::time_is_ahead()),
             Verdict::Unknown => {
                 return Err(conflict("others have altered, truncated or dropped a table that it writes"));
             }

@@ -74,6 +74,7 @@ async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice)
             Some(Verdict::Applied(epoch) | Verdict::Duplicate(epoch)) => return epoch,
             Some(Verdict::Gap { expected }) => assert!(expected > acknowledged, "an acknowledgement was forgotten"),
             Some(Verdict::Conflict) => panic!("a batch can't conflict"),
+            Some(Verdict::TimeIsAhead) => {}
             Some(Verdict::Unknown | Verdict::Overloaded | Verdict::Stopped(_) | Verdict::TooManyProducers) | None => {}
             Some(Verdict::Compared(..)) => unreachable!("the batch has no proof"),
         }
@@ -83,7 +84,7 @@ async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice)
 
 async fn attempt(world: &World, number: usize, dice: &mut Dice) -> Option<Verdict> {
     let Batch { table, operation, sequence, slices, newest, .. } = world.recorder.history().batches[number].clone();
-    let event_times = freshet_protocol::gateway::EventBounds { oldest: newest, newest, is_ahead: false };
+    let event_times = freshet_protocol::gateway::EventBounds { oldest: newest, newest, ..Default::default() };
     let weight = world.scenario.row_weight;
     let slices = slices.iter().map(|slice| (Block::pack(&encode(slice)), slice.rows.len() as u32 * weight)).collect();
     let uplink = world.uplink(dice);

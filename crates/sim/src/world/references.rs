@@ -18,6 +18,8 @@ pub struct References {
     ledger: Ledger,
     /// The indexes of the ledger's checkpoints, each with the paths of the objects that it needs.
     indexes: BTreeMap<Extent, BTreeSet<String>>,
+    /// For each of the ledger's pins, by its entry: the indexes just before it.
+    pinned: BTreeMap<u64, BTreeMap<Extent, BTreeSet<String>>>,
     /// Each state object, and when it was written or an index last let go of it.
     state: BTreeMap<String, (Bytes, Instant)>,
 }
@@ -37,6 +39,7 @@ impl References {
             }
         } else if path.strip_prefix("log/").is_some_and(|number| number.parse() == Ok(self.ledger.next_entry)) {
             self.ledger.apply(&decode::<Entry>(&bytes, path, 0));
+            self.follow_pins();
             self.read_indexes()?;
         }
         Ok(())
@@ -51,7 +54,23 @@ impl References {
     }
 
     fn index_that_needs(&self, path: &str) -> Option<Extent> {
-        self.indexes.iter().find(|(_, needed)| needed.contains(path)).map(|(index, _)| *index)
+        let mut indexes = self.indexes.iter().chain(self.pinned.values().flatten());
+        indexes.find(|(_, needed)| needed.contains(path)).map(|(index, _)| *index)
+    }
+
+    fn follow_pins(&mut self) {
+        let ended = self.pinned.extract_if(.., |entry, _| self.ledger.pins.iter().all(|pin| pin.entry != *entry));
+        for path in ended.flat_map(|(_, indexes)| indexes.into_values().flatten()) {
+            self.state.entry(path).and_modify(|(_, since)| *since = Instant::now());
+        }
+        for pin in &self.ledger.pins {
+            self.pinned.entry(pin.entry).or_insert_with(|| self.indexes.clone());
+        }
+    }
+
+    /// Whether the store keeps what a leap of the time has expired.
+    pub fn is_pinned(&self) -> bool {
+        !self.pinned.is_empty()
     }
 
     fn read_indexes(&mut self) -> Result<(), String> {
