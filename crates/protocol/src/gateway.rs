@@ -24,7 +24,7 @@ pub enum Request {
     Hello(Name, Timestamp, Option<Timestamp>),
     /// Batches whose rows are durable in a segment. Each gets a [`Notice::Verdicts`] entry, by its ticket.
     Offer(Vec<(Ticket, Batch)>),
-    Alter(Ticket, CatalogChange),
+    Alter(Ticket, Box<CatalogChange>),
     /// Has a worker hand over its vnodes and exit. The verdict is `Applied` once it has been told, or `Unknown`.
     Drain(Ticket, Name),
     /// The verdict follows the newest epoch's [`Notice::Sealed`]. It is `Applied` with the newest epoch that may have a
@@ -245,6 +245,9 @@ pub struct CatalogChange {
     pub extent: Extent,
     /// Every table of the new version.
     pub tables: Vec<TableRules>,
+    /// Those whose expiry it changes or ends. It waits until checkpoints have all their batches, and is `Overloaded` if that
+    /// takes too long. If one is stopped, the verdict is `Conflict`.
+    pub new_expiries: Vec<TableId>,
     pub builds: BuildChanges,
     /// Every team that has views or settings in the new version. A first team with views must be open. Any other new team
     /// begins from its first team's checkpoint, which must be of `base` and have no backfill. Otherwise the verdict is `Conflict`.

@@ -33,7 +33,9 @@ use freshet_protocol::gateway::{
 use freshet_protocol::results::{Answer, Question, Reply, Shortfall, Source};
 use freshet_protocol::row_filters::{FilterUse, RowFilterId};
 use freshet_protocol::team::{Replica, Twin};
-use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank, TableId, TeamId, Timestamp, Vnode};
+use freshet_protocol::{
+    CatalogVersion, Epoch, Extent, Generation, Kind, Name, Rank, TableId, TeamId, Timestamp, Vnode,
+};
 use freshet_store::{Block, Store};
 use futures::StreamExt;
 use futures::future::select_ok;
@@ -237,6 +239,25 @@ impl Uplink {
         teams: Vec<TeamRules>,
         batch: Option<Batch>,
     ) -> Result<Verdict, Unanswered> {
+        let new_expiries = Vec::new();
+        self.alter_with(catalog, move |extent| CatalogChange {
+            base,
+            extent,
+            tables,
+            new_expiries,
+            builds,
+            teams,
+            batch,
+        })
+        .await
+    }
+
+    /// As [`Uplink::alter`], for any change. `change` is told where the catalog has been stored.
+    pub async fn alter_with(
+        &self,
+        catalog: Block,
+        change: impl FnOnce(Extent) -> CatalogChange,
+    ) -> Result<Verdict, Unanswered> {
         let stored = async {
             let mut object = self.store.object(Kind::Catalog, self.until(Cluster::sealed_epoch).await);
             let extent = object.push(catalog);
@@ -244,8 +265,8 @@ impl Uplink {
             extent
         };
         let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
-        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, builds, teams, batch }))
-            .await
+        let change = Box::new(change(extent));
+        self.request(move |ticket| Request::Alter(ticket, change)).await
     }
 
     /// Tells the other gateways all problems of this one. They forget them unless it is repeated every second.

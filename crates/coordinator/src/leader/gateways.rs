@@ -44,7 +44,7 @@ impl Leader {
             Request::Offer(batches) => {
                 batches.into_iter().for_each(|(ticket, batch)| self.sealer.offer(now, (peer.clone(), ticket), batch));
             }
-            Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), change),
+            Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), *change),
             // A gateway that has lost the verdict on a change of the catalog learns its outcome in this way.
             Request::Sync(ticket) if self.is_altering || self.sealer.has_changes() => {
                 let verdict = Verdict::Applied(self.sealer.last_statement(&self.ledger));

@@ -487,8 +487,15 @@ mod tests {
                 }];
                 let object = ObjectKey { kind: Kind::Catalog, born: leader.ledger.sealed().epoch, nonce: 0 };
                 let (base, extent) = (leader.ledger.sealed().catalog.version, Extent { object, offset: 0, len: 0 });
-                let change =
-                    CatalogChange { base, extent, tables: Vec::new(), teams, builds: Default::default(), batch: None };
+                let change = CatalogChange {
+                    new_expiries: Vec::new(),
+                    base,
+                    extent,
+                    tables: Vec::new(),
+                    teams,
+                    builds: Default::default(),
+                    batch: None,
+                };
                 leader.sealer.alter((Peer::Accepted(2), 0), change);
             }
             leader.tick(now);

@@ -99,6 +99,7 @@ impl Leader {
         for crew in self.crews.values_mut() {
             let ledger = self.ledger.replica(&crew.id);
             crew.observe(now, &ledger);
+            crew.admission.is_checkpoint_awaited = self.sealer.awaits_checkpoint_of(&ledger);
             crew.dispatch(&ledger);
             crew.note_shown(now, &ledger);
         }

@@ -136,6 +136,8 @@ pub struct Admission {
     pub short_of_memory: Option<Name>,
     /// While there is one, the tables that feed hardly any of such workers' state.
     pub light_tables: BTreeSet<TableId>,
+    /// Whether some table's batches wait for the next checkpoint, behind a change of its expiry.
+    pub is_checkpoint_awaited: bool,
     /// The newest epoch that was ever computed, and since when a later one has been waiting.
     furthest: Epoch,
     waiting_since: Option<Instant>,
@@ -166,6 +168,7 @@ impl Admission {
             flood_rows: f64::INFINITY,
             short_of_memory: None,
             light_tables: BTreeSet::new(),
+            is_checkpoint_awaited: false,
             furthest: computed,
             waiting_since: None,
         }
@@ -235,7 +238,7 @@ impl Admission {
 
     /// Whether producers would soon be held back for lack of a checkpoint.
     pub fn needs_checkpoint(&self) -> bool {
-        self.unsaved_rows() as f64 >= self.rows_that_fit()
+        self.is_checkpoint_awaited || self.unsaved_rows() as f64 >= self.rows_that_fit()
     }
 
     pub fn has_unsaved(&self) -> bool {

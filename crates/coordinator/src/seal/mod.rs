@@ -10,6 +10,7 @@ mod fairness;
 mod haste;
 mod headway;
 mod names;
+mod new_expiry;
 mod pacing;
 mod rations;
 mod refusals;
@@ -86,7 +87,7 @@ pub struct Sealer {
     oldest: Option<Instant>,
     /// Offers that skip ahead of their producer's next batch.
     early: Vec<Offer>,
-    /// Each with the time since which its batch has waited for room.
+    /// Each with the time since which it has waited for room for its batch, or [for checkpoints](new_expiry).
     changes: VecDeque<(Asker, CatalogChange, Option<Instant>)>,
     writes: Writes,
     names: Names,
@@ -310,6 +311,7 @@ impl Sealer {
             admission.has_memory_for(&offer.batch)
                 && table_rooms.admit(&offer.batch)
                 && self.rations.admit(&offer.batch)
+                && !self.awaits_new_expiry(&offer.batch)
         };
         let has_input = !resuming.is_empty() || self.offers.iter().any(may_enter);
         let wanted = room > 0 && has_input || !ledger.builds.is_empty() && open == 0;
@@ -408,7 +410,12 @@ impl Sealer {
                     && TableRooms::new(admission).admit(batch)
                     && self.rations.admit(batch)
             });
-            if !has_room {
+            if change.new_expiries.iter().any(|table| ledger.replicas().any(|it| it.members.has_stopped_table(*table)))
+            {
+                self.verdicts.push((asker, Verdict::Conflict));
+                continue;
+            }
+            if !has_room || change.new_expiries.iter().any(|table| ledger.replicas().any(|it| it.has_unsaved(*table))) {
                 match waiting.unwrap_or(now) {
                     since if now - since > OFFER_WAIT_MAX => self.verdicts.push((asker, Verdict::Overloaded)),
                     since => self.changes.push_back((asker, change, Some(since))),
@@ -487,7 +494,9 @@ impl Sealer {
             let is_behind = producer.as_ref().is_some_and(|producer| waiting_producers.contains(producer));
             // A statement does not wait behind a lock, since what it has read would be out of date by then.
             let is_locked_out = offer.batch.read.is_none() && self.locks.block(&offer.batch);
-            let is_welcome = admission.has_memory_for(&offer.batch) && self.rations.admit(&offer.batch);
+            let is_welcome = admission.has_memory_for(&offer.batch)
+                && self.rations.admit(&offer.batch)
+                && !self.awaits_new_expiry(&offer.batch);
             let has_room = is_welcome && table_rooms.admit(&offer.batch);
             if is_behind || is_locked_out || stopped.is_none() && !has_room {
                 if !is_behind && !is_locked_out && is_welcome && now - offer.since > LONG_WAIT {

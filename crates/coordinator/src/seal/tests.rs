@@ -49,8 +49,10 @@ impl Bench {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
         let builds = BuildChanges { by_team: [(TeamId::default(), build)].into(), end_together: false };
-        self.sealer
-            .alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, teams: Vec::new(), builds, batch });
+        self.sealer.alter(
+            (Peer::Accepted(0), 0),
+            CatalogChange { new_expiries: Vec::new(), base, extent, tables, teams: Vec::new(), builds, batch },
+        );
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }
@@ -313,7 +315,10 @@ fn rows_that_come_with_ddl_wait_for_room_and_ddl_alone_passes_them() {
     let (base, tables) = (bench.ledger.sealed().catalog.version, vec![bench.ledger.tables[&TABLE].rules]);
     for (ticket, batch) in [(1, Some(Bench::batch(Keys::Any, None))), (2, None)] {
         let (tables, teams, builds) = (tables.clone(), Vec::new(), BuildChanges::default());
-        bench.sealer.alter((GATEWAY, ticket), CatalogChange { base, extent, tables, teams, builds, batch });
+        bench.sealer.alter(
+            (GATEWAY, ticket),
+            CatalogChange { new_expiries: Vec::new(), base, extent, tables, teams, builds, batch },
+        );
     }
     for (wait, ticket, verdict) in
         [(Duration::ZERO, 2, Verdict::Applied(Epoch(2))), (OFFER_WAIT_MAX * 2, 1, Verdict::Overloaded)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Relation, View};
-use freshet_protocol::gateway::{BuildChanges, Sealed, TableRules, TeamRules, Verdict};
+use freshet_protocol::gateway::{BuildChanges, CatalogChange, Sealed, TableRules, TeamRules, Verdict};
 use freshet_protocol::status::Status;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, TeamId, ViewId};
 use freshet_sharing::Resumable;
@@ -29,6 +29,8 @@ use crate::{Error, Gateway, Kind, Result};
 const CONFLICTS_MAX: u32 = 200;
 /// A request is planned again if a fork or a stop takes away state that it was to share. That takes a new one each time.
 const PLANS_MAX: u32 = 8;
+/// How often a change of an expiry waits for checkpoints. The table's batches wait with it, and go in between.
+const SAVE_WAITS_MAX: u32 = 3;
 /// A lost race is run again after up to this long, so that the same gateway does not always lose.
 const BACKOFF_MAX_MS: u64 = 50;
 /// The hint for a change whose outcome is unknown.
@@ -272,6 +274,7 @@ impl Gateway {
         let mut kept = Vec::new();
         // The last version that a change was refused for. If no other came first, rows may have expired meanwhile.
         let mut refused_for = None;
+        let mut waits = 0;
         for _ in 0..CONFLICTS_MAX {
             // It is given up before each wait for a team, which may have stalled.
             let turn = if builds { Some(self.sql.building.lock().await) } else { None };
@@ -342,9 +345,18 @@ impl Gateway {
                 Some(commit) => commit.offer_with(&old.catalog, &new).await?,
                 None => None,
             };
-            let verdict = self.uplink.alter(base, catalog, tables, changes, teams.clone(), batch).await;
+            let new_expiries = new_expiries(&old.catalog, &new);
+            let change = |extent| CatalogChange { base, extent, tables, new_expiries, builds: changes, teams, batch };
+            let verdict = self.uplink.alter_with(catalog, change).await;
             let verdict = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))?;
             commit.as_mut().map_or(Ok(()), |commit| commit.note_change(verdict))?;
+            waits += u32::from(verdict == Verdict::Overloaded);
+            if waits == SAVE_WAITS_MAX {
+                return Err(Error::unavailable(
+                    "an expiry can't change until every pool has saved its table's batches",
+                )
+                .hint("Nothing has changed. Try again when all pools and forks have caught up."));
+            }
             let Verdict::Applied(epoch) = verdict else {
                 refused_for = Some(base);
                 tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
@@ -430,6 +442,13 @@ fn draft(
         building,
         new,
     }))
+}
+
+/// As [`CatalogChange::new_expiries`].
+fn new_expiries(old: &Catalog, new: &Catalog) -> Vec<TableId> {
+    let expiring = old.tables.iter().filter(|(_, table)| table.expiry.is_some());
+    let changed = expiring.filter(|(id, table)| new.tables.get(id).is_some_and(|new| new.expiry != table.expiry));
+    changed.map(|(id, _)| *id).collect()
 }
 
 /// The teams that are still backfilling a view which is to take another's name by a change of its schema.
