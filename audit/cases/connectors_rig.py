@@ -20,8 +20,10 @@ TOOLS = CHECKOUT / ".tools"
 
 
 class Postgres:
+    def __init__(self, programs=None):
+        self.bin = programs or Path(os.environ.get("POSTGRES_18_BIN") or TOOLS / "postgresql-18/bin")
+
     def __enter__(self):
-        self.bin = Path(os.environ.get("POSTGRES_18_BIN") or TOOLS / "postgresql-18/bin")
         self.folder, self.port = Path(tempfile.mkdtemp(prefix="pg-")), free_port()
         self.user = {"user": "nobody", "cwd": "/"} if os.getuid() == 0 else {}
         if self.user:

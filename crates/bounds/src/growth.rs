@@ -197,6 +197,7 @@ impl Growth {
                 (open, matched[side]) = (Some(Bound::Window), matched[side].min(Bound::Window));
             }
             let open = open.or(joins::crossing(join, &frontiers[1], width).map(|_| Bound::Window));
+            let open = open.filter(|_| crate::spatial_sides(join, width).is_none());
             let Self { rows, table, .. } = *inputs[side];
             self.kept.insert(Kept { bound: rows.min(open.unwrap_or(rows)), keeper: JOIN, table });
         }

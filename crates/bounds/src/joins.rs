@@ -6,14 +6,14 @@ use crate::Frontiers;
 use crate::monotonic::{least, solve};
 
 /// A comparison of something on the left with something on the right, each over its own side's columns.
-struct Across {
-    operands: [Expr; 2],
+pub(crate) struct Across {
+    pub operands: [Expr; 2],
     comparison: Comparison,
 }
 
 impl Across {
     /// `width` is the number of left columns.
-    fn of(conjunct: &Expr, width: usize) -> Option<Self> {
+    pub fn of(conjunct: &Expr, width: usize) -> Option<Self> {
         let ExprKind::Call(Function::Compare(comparison), args) = &conjunct.kind else { return None };
         let is_on = |expr: &Expr, left| expr.columns().iter().all(|column| (*column < width) == left);
         let (left, right, comparison) = if is_on(&args[0], true) && is_on(&args[1], false) {
@@ -26,7 +26,7 @@ impl Across {
         Some(Self { operands: [left.clone(), right.remap(&|column| column - width)], comparison })
     }
 
-    fn bounds_from_below(&self, side: usize) -> bool {
+    pub fn bounds_from_below(&self, side: usize) -> bool {
         let comparison = if side == 0 { self.comparison } else { self.comparison.flipped() };
         matches!(comparison, Comparison::Eq | Comparison::Gt | Comparison::GtEq)
     }

@@ -8,7 +8,9 @@ mod graph;
 mod growth;
 mod joins;
 mod monotonic;
+mod spatial;
 
+pub use self::spatial::{Surroundings, spatial_sides};
 pub use frontiers::Frontiers;
 pub use graph::GraphFrontiers;
 pub use growth::{Bound, StateBounds, ViewState};

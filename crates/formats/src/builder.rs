@@ -55,7 +55,7 @@ builders! {
     Float8(Float64Builder) = empty;
     Numeric(Decimal128Builder) = |ty| Decimal128Builder::new().with_data_type(data_type(ty));
     Text(StringBuilder) = empty;
-    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid | Oid | VarNumeric = empty;
+    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid | Oid | VarNumeric | Geometry | Geography = empty;
     Uuid(FixedSizeBinaryBuilder) = |_| FixedSizeBinaryBuilder::new(16);
     Date(Date32Builder) = empty;
     Time(Time64MicrosecondBuilder) = empty;
@@ -72,7 +72,7 @@ fn empty<B: Default>(_: Type) -> B {
 #[inline]
 fn announce_items(text: &str, ty: Type) {
     const UNANNOUNCED_BYTES_MAX: usize = 64 * 1024;
-    if text.len() > UNANNOUNCED_BYTES_MAX && ty != Type::Json {
+    if text.len() > UNANNOUNCED_BYTES_MAX && ty != Type::Json && ty.as_shape().is_none() {
         let item_bytes = if ty == Type::Jsonb { 24 } else { 64 };
         freshet_limits::before_allocating(item_bytes * memchr::memchr_iter(b',', text.as_bytes()).count());
     }
@@ -148,6 +148,12 @@ impl Builder {
             _ => unreachable!("{:?} is read by its text", self.ty),
         }
         Ok(())
+    }
+
+    /// Reads WKB or EWKB, for a column of shapes.
+    pub fn push_shape(&mut self, wkb: &[u8]) -> Result<()> {
+        let Values::Bytea(values) = &mut self.values else { unreachable!("{:?} is no shape", self.ty) };
+        freshet_scalar::shapes::from_binary(wkb, self.ty).map(|shape| values.append_value(shape))
     }
 
     /// Reads the text as PostgreSQL would. An array may also be a JSON array, and a timestamp a count since 1970.

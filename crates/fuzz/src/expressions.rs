@@ -176,6 +176,11 @@ fn is_beyond_our_limits(ours: &Refusal, value: &str, ty: &str) -> bool {
     !ours.sqlstate.starts_with("42") && freshet_scalar::parse(value, ty).is_err()
 }
 
+/// The value and the type that a query of one constant has here.
+pub(crate) fn evaluate(sql: &str) -> Result<(Option<String>, Type), Refusal> {
+    ours(&Call { sql: sql.to_owned(), zone: "UTC", parameter: None })
+}
+
 fn ours(call: &Call) -> Result<(Option<String>, Type), Refusal> {
     let refusal = |sqlstate: &str, message: String| Refusal { sqlstate: sqlstate.to_owned(), message };
     let (mut sql, environment) = (call.sql.clone(), Environment::default());

@@ -2,6 +2,7 @@
 //!
 //! - [`queries`] keeps random views under random writes and faults, and compares every epoch with PostgreSQL.
 //! - [`expressions`] compares scalar functions with PostgreSQL at the edges of their domains.
+//! - [`shapes`] compares spatial functions with PostGIS.
 //! - [`decoders`] gives damaged bytes to everything that reads bytes from outside its process.
 //!
 //! Beside them, [`workloads`] runs queries written by hand, for their answers and their costs.
@@ -12,4 +13,5 @@ pub mod decoders;
 pub mod expressions;
 pub mod postgres;
 pub mod queries;
+pub mod shapes;
 pub mod workloads;

@@ -6,7 +6,7 @@ use clap::{Args, Parser};
 use freshet_fuzz::campaign::Campaign;
 use freshet_fuzz::postgres::Server;
 use freshet_fuzz::workloads::{self, Scale, Workload};
-use freshet_fuzz::{decoders, expressions, queries};
+use freshet_fuzz::{decoders, expressions, queries, shapes};
 
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -39,6 +39,10 @@ enum Command {
     Expressions(Seeds),
     /// Scalar functions in other time zones than UTC and with parameters, against PostgreSQL.
     Sessions(Seeds),
+    /// Spatial functions, against PostGIS.
+    Shapes(Seeds),
+    /// Standing spatial joins while shapes move and are redrawn, against PostGIS.
+    Geofences(Seeds),
     /// Every decoder side by side, each on one thread.
     Decoders {
         #[command(flatten)]
@@ -120,6 +124,8 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &start()?),
         Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &start()?),
         Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &start()?),
+        Command::Shapes(seeds) => shapes::run(&seeds.campaign(), &Server::with_postgis()?),
+        Command::Geofences(seeds) => queries::run_geofences(&seeds.campaign(), &Server::with_postgis()?),
         Command::Decoders { seeds, only } => decoders::run(&seeds.campaign(), only.as_deref()),
         Command::Answers { script, cluster } => workloads::compare(&script.read()?, script.scale, &cluster, &start()?),
         Command::Costs(script) => return workloads::measure(&script.read()?, script.scale).map(|()| ExitCode::SUCCESS),

@@ -36,6 +36,20 @@ impl Server {
             || std::fs::read_dir("/usr/lib/postgresql").ok()?.flatten().map(|entry| entry.path().join("bin")).min();
         let programs = std::env::var_os("POSTGRES_BIN").map(PathBuf::from).or_else(installed);
         let programs = programs.context("install PostgreSQL 15, or set POSTGRES_BIN to the directory of its initdb")?;
+        Self::start_from(programs, statement_timeout)
+    }
+
+    /// Uses the programs in `$POSTGIS_BIN`, and creates the extension.
+    pub fn with_postgis() -> anyhow::Result<Self> {
+        let programs = std::env::var_os("POSTGIS_BIN");
+        let programs =
+            programs.context("set POSTGIS_BIN to the directory of the initdb of a PostgreSQL with PostGIS 3.6")?;
+        let server = Self::start_from(programs.into(), TEST_STATEMENT_TIMEOUT)?;
+        server.connect()?.query("CREATE EXTENSION postgis")?;
+        Ok(server)
+    }
+
+    fn start_from(programs: PathBuf, statement_timeout: Duration) -> anyhow::Result<Self> {
         let directory = tempfile::Builder::new().prefix("freshet-fuzz").tempdir()?;
         let is_root = directory.path().metadata()?.uid() == 0;
         if is_root {

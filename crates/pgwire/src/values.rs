@@ -5,6 +5,7 @@ use freshet_gateway::Result;
 use freshet_plan::{Element, Expr, Type, Value};
 use freshet_rows::array::{self, List};
 use freshet_scalar::oid::{known_type, oid_of, split_named_oid, type_of};
+use freshet_scalar::shapes;
 use freshet_scalar::{Zone, calendar, parse, parse_in, print, print_in};
 use freshet_sql::Parameter;
 
@@ -167,6 +168,9 @@ pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool, zone: &Zo
             let number = freshet_scalar::cast_to_numeric(Expr::literal(Value::Text(digits), Type::Text))?;
             Parameter::Typed(freshet_scalar::constant(&number)?, number.ty)
         }
+        (Some(bytes), Some(ty)) if binary && ty.as_shape().is_some() => {
+            Parameter::Typed(Value::Bytes(shapes::from_binary(bytes, ty)?), ty)
+        }
         (Some(bytes), Some(ty)) if binary => Parameter::Typed(decode(bytes, ty).ok_or_else(malformed)?, ty),
         (Some(bytes), Some(ty)) => Parameter::Typed(parse_in(&text(bytes)?, ty, zone)?, ty),
     })
@@ -189,6 +193,7 @@ pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         Type::Jsonb => parse(str::from_utf8(bytes.strip_prefix(&[JSONB_VERSION])?).ok()?, ty).ok()?,
         Type::Numeric { .. } | Type::VarNumeric => parse(&decode_numeric(bytes)?, ty).ok()?,
         Type::Array(element) => decode_array(bytes, element)?,
+        Type::Geometry { .. } | Type::Geography { .. } => Value::Bytes(shapes::from_binary(bytes, ty).ok()?),
         Type::Vector(_) => return None,
         Type::NamedOid | Type::Oid => parse(&(signed(bytes) as u32).to_string(), ty).ok()?,
         Type::Date | Type::Timestamp | Type::TimestampTz

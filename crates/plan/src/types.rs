@@ -50,6 +50,11 @@ pub enum Type {
     /// `Binary`, in an encoding whose bytes sort as the values do: a `numeric` of which each value has its own scale and
     /// as many digits as it needs.
     VarNumeric,
+    /// `Binary`: a shape in the plane, as little-endian EWKB. The modifier is PostGIS's number for what stands in the
+    /// parentheses of `geometry(Point, 4326)`. It is enforced by casts and on ingest; computed values have -1.
+    Geometry { modifier: i32 },
+    /// `Binary`: the same on the earth.
+    Geography { modifier: i32 },
 }
 
 /// Declares [`Element`], with a variant for each type that an array can hold.
@@ -99,10 +104,24 @@ macro_rules! held_as_bytes {
             | $crate::Type::NamedOid
             | $crate::Type::Oid
             | $crate::Type::VarNumeric
+            | $crate::Type::Geometry { .. }
+            | $crate::Type::Geography { .. }
     };
 }
 
 impl Type {
+    pub const GEOMETRY: Type = Type::Geometry { modifier: -1 };
+    pub const GEOGRAPHY: Type = Type::Geography { modifier: -1 };
+
+    /// The type without its modifier, if it is a `geometry` or a `geography`.
+    pub fn as_shape(self) -> Option<Type> {
+        match self {
+            Self::Geometry { .. } => Some(Self::GEOMETRY),
+            Self::Geography { .. } => Some(Self::GEOGRAPHY),
+            _ => None,
+        }
+    }
+
     /// Whether values that compare as equal always have the same representation. Counterexamples are `0` and `-0`, `1
     /// day` and `24 hours`, and `1` and `1.0` in JSON or in a plain `numeric`.
     pub fn has_one_form(self) -> bool {

@@ -13,6 +13,7 @@ mod eval;
 mod interval;
 pub mod oid;
 mod runaway;
+pub mod shapes;
 mod site;
 mod stages;
 pub mod text;

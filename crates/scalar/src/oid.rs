@@ -45,6 +45,9 @@ pub const KNOWN_TYPES: &[KnownType] = &[
     known("numeric", 1700, 1231, -1, Type::VarNumeric),
     known("uuid", 2950, 2951, 16, Type::Uuid),
     known("jsonb", 3802, 3807, -1, Type::Jsonb),
+    // An extension's types have no fixed OIDs, so clients look them up by name. These are free in PostgreSQL.
+    known("geometry", 16_000, 16_001, -1, Type::GEOMETRY),
+    known("geography", 16_002, 16_003, -1, Type::GEOGRAPHY),
     known("bpchar", BPCHAR, BPCHAR_ARRAY, -1, Type::Text),
     known("varchar", VARCHAR, VARCHAR_ARRAY, -1, Type::Text),
     known("name", 19, 1003, 64, Type::Text),
@@ -64,7 +67,7 @@ pub fn known_type(ty: Type) -> &'static KnownType {
     let ty = match ty {
         Type::Array(element) => return known_type(element.ty()),
         Type::Numeric { .. } => Type::VarNumeric,
-        _ => ty,
+        _ => ty.as_shape().unwrap_or(ty),
     };
     KNOWN_TYPES.iter().find(|known| known.ty == ty).expect("every type is known")
 }
@@ -85,11 +88,12 @@ pub fn named_oid(oid: u32, name: &str) -> Vec<u8> {
     [&oid.to_be_bytes(), name.as_bytes()].concat()
 }
 
-/// What `pg_attribute.atttypmod` says of a type: the precision and scale of a numeric, or else -1.
+/// What `pg_attribute.atttypmod` says of a type: the precision and scale of a numeric, a shape's modifier, or else -1.
 pub fn modifier_of(ty: Type) -> i32 {
     match ty {
         Type::Array(element) => modifier_of(element.ty()),
         Type::Numeric { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+        Type::Geometry { modifier } | Type::Geography { modifier } => modifier,
         _ => -1,
     }
 }
@@ -106,6 +110,7 @@ pub fn format_type(oid: u32, modifier: i32) -> String {
         ("bpchar", length @ 1..) => format!("character({length})"),
         ("bpchar", _) => "character".to_owned(),
         ("char", _) => "\"char\"".to_owned(),
+        (name @ ("geometry" | "geography"), _) => format!("{name}{}", freshet_geo::Modifier(modifier)),
         (name, _) if known_type(known.ty).oid != known.oid => name.to_owned(),
         _ => crate::text::family_name(known.ty),
     };

@@ -198,8 +198,23 @@ fn is_in_range(array: &ArrayRef, ty: Type) -> bool {
     }
 }
 
+/// Reads a column of WKB, which is how GeoParquet and GeoArrow hold shapes.
+fn shapes(array: &ArrayRef, mut builder: Builder) -> Result<ArrayRef, (usize, String)> {
+    let array = cast(array, &DataType::Binary).map_err(|error| (0, error.to_string()))?;
+    for (row, wkb) in array.as_binary::<i32>().iter().enumerate() {
+        match wkb {
+            Some(wkb) => builder.push_shape(wkb).map_err(|error| (row, error.to_string()))?,
+            None => builder.push_null(),
+        }
+    }
+    Ok(builder.finish())
+}
+
 /// Converts each value by printing and parsing it. The error has the offending row, counted from 0, and the reason.
 fn through_text(array: &ArrayRef, ty: Type, mut builder: Builder) -> Result<ArrayRef, (usize, String)> {
+    if is_binary(array.data_type()) && ty.as_shape().is_some() {
+        return shapes(array, builder);
+    }
     if is_binary(array.data_type()) && ty != Type::Uuid {
         let culprit =
             (0..array.len()).find(|&row| array.is_valid(row) && cast_whole(&array.slice(row, 1), ty).is_none());

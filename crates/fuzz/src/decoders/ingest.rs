@@ -44,6 +44,7 @@ const SAMPLES: &[(Type, &[&str])] = &[
     (Type::Timestamp, &["2027-01-04T08:00:00.123456", "9999-12-31 23:59:59"]),
     (Type::TimestampTz, &["2027-01-04 08:00+05:30"]),
     (Type::Interval, &["1 year 2 mons -3 days 04:05:06.7", "200 years"]),
+    (Type::GEOMETRY, &["SRID=4326;POINT(4.1 51.9)", "MULTIPOLYGON Z(((0 0 1,1 0 1,1 1 1,0 0 1)),EMPTY)"]),
 ];
 
 /// A table, and the values of each of its columns.

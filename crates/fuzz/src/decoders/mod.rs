@@ -7,6 +7,7 @@ mod ingest;
 mod memory;
 mod peers;
 mod protobuf;
+mod shapes;
 mod sql;
 mod stored;
 
@@ -28,6 +29,9 @@ const DECODERS: &[(&str, Attempt)] = &[
     ("parquet", ingest::parquet),
     ("avro", avro::datum),
     ("protobuf", protobuf::message),
+    ("wkt", shapes::wkt),
+    ("wkb", shapes::wkb),
+    ("geojson", shapes::geojson),
     ("sql", sql::statement),
     ("message", peers::message),
     ("frame", peers::frame),

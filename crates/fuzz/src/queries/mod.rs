@@ -11,6 +11,7 @@ mod play;
 mod scenario;
 mod shrink;
 
+pub(crate) use self::generate::event_time::expand;
 pub(crate) use self::scenario::literals;
 use self::scenario::{Scenario, Step};
 use crate::campaign::{Campaign, Report, Tally};
@@ -68,6 +69,11 @@ pub fn run_event_time(campaign: &Campaign, server: &Server) -> anyhow::Result<Re
     run_scenarios(campaign, server, generate::event_time::scenario)
 }
 
+/// Plays scenarios with spatial joins. The server must have PostGIS.
+pub fn run_geofences(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::geofences::scenario)
+}
+
 /// Plays scenarios with watermarks, in zones whose clocks change.
 pub fn run_clock_changes(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::event_time::with_clock_changes)
@@ -81,6 +87,8 @@ pub fn run_large(campaign: &Campaign, server: &Server) -> anyhow::Result<Report>
 fn run_scenarios(campaign: &Campaign, server: &Server, generate: fn(u64) -> Scenario) -> anyhow::Result<Report> {
     campaign.run(|| {
         let mut session = server.connect()?;
+        // The driver looks these types up by a prepared statement, which the oracle discards.
+        let _ = session.types("SELECT NULL::geometry, NULL::geography");
         Ok(move |seed, tally: &mut Tally| {
             let scenario = generate(seed);
             let Some(finding) = play::play(&scenario, &mut session, tally)? else { return Ok(None) };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_fuzz::campaign::{Campaign, Report};
 use freshet_fuzz::postgres::Server;
 use freshet_fuzz::workloads::{Scale, Workload, measure};
-use freshet_fuzz::{decoders, expressions, queries};
+use freshet_fuzz::{decoders, expressions, queries, shapes};
 
 fn seeds(count: u64) -> Campaign {
     Campaign { seeds: 0..count, time: Duration::from_secs(3600), threads: 4, findings: 1 }
@@ -166,9 +166,35 @@ fn scalar_functions_equal_postgres_in_other_zones_and_with_parameters() -> anyho
 }
 
 #[test]
+fn spatial_functions_equal_postgis() -> anyhow::Result<()> {
+    let report = shapes::run(&seeds(30_000), &Server::with_postgis()?)?;
+    let reached = [("true", 2000), ("false", 2000), ("equal values", 8000), ("equal errors", 200)];
+    assert_clean(&report, &reached);
+    assert!(report.tally.0.get("differences for invalid shapes") <= Some(&5), "{report}");
+    Ok(())
+}
+
+#[test]
+fn spatial_joins_equal_postgis_while_shapes_move() -> anyhow::Result<()> {
+    let report = queries::run_geofences(&seeds(16), &Server::with_postgis()?)?;
+    assert_clean(&report, &[("answers compared: with rows", 500)]);
+    Ok(())
+}
+
+#[test]
 fn decoders_survive_damage() -> anyhow::Result<()> {
     let report = decoders::run(&seeds(500), None)?;
-    assert_clean(&report, &[("arrow: accepted", 10), ("sql: accepted", 10), ("block: accepted", 10)]);
+    assert_clean(
+        &report,
+        &[
+            ("arrow: accepted", 10),
+            ("sql: accepted", 10),
+            ("wkt: accepted", 10),
+            ("wkb: accepted", 10),
+            ("geojson: accepted", 10),
+            ("block: accepted", 10),
+        ],
+    );
     Ok(())
 }
 

@@ -18,6 +18,8 @@ pub struct Condition {
     pub orders: [Option<Order>; 2],
     /// Present if the left side is ordered by something that the right side is compared with.
     pub crossing: Option<Crossing>,
+    /// Whether both orders are [by boxes](super::spatial).
+    pub is_spatial: bool,
 }
 
 /// How one side's rows are sorted under each key.
@@ -138,6 +140,10 @@ impl Condition {
         let analyze = |conjuncts| Expr::all(conjuncts).map(|all| Self::new(&all, left_columns, !join.keys.is_empty()));
         let written = Vec::from_iter(join.condition.clone());
         let plain = analyze(written.clone()).unwrap_or_default();
+        if let Some(sides) = freshet_bounds::spatial_sides(join, left_columns) {
+            let orders = sides.map(|side| Some(super::spatial::order(side)));
+            return Self { orders, crossing: None, is_spatial: true, ..plain };
+        }
         // A key that is a time, such as a window's start, is also a range. Only as that can a watermark pass it.
         let is_time = |key: &&JoinKey| matches!(key.left.ty, Type::Timestamp | Type::TimestampTz) && !key.nulls_equal;
         let Some(key) = join.keys.iter().find(is_time).filter(|_| plain.orders[RIGHT].is_none()) else { return plain };

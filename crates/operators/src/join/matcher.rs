@@ -10,6 +10,7 @@ use hashbrown::HashMap;
 use super::LEFT;
 use super::shape::Shape;
 use super::side::Span;
+use super::spatial;
 use crate::change::{Change, Pending};
 use crate::{Emit, OverBudget, Pairing, counts};
 
@@ -135,6 +136,10 @@ impl<'a, 'b> Matcher<'a, 'b> {
         }
     }
 
+    pub fn has_fuel(&self) -> bool {
+        self.fuel_rows > 0
+    }
+
     /// Whether there is fuel for a change to meet a span of rows. If not, that is left for later. Ask before reading any.
     #[inline]
     pub fn admits(&mut self, change: usize, key: Key, span: &Span) -> bool {
@@ -148,6 +153,9 @@ impl<'a, 'b> Matcher<'a, 'b> {
     pub fn offer_span(&mut self, change: usize, key: Key<'a>, rows: Rows<'a>, span: &Span) -> Result<(), OverBudget> {
         if rows.size() == 0 || !self.admits(change, key, span) {
             return Ok(());
+        }
+        if self.shape.is_spatial {
+            return self.offer(change, key, spatial::meeting(self.changes[change].row, rows, span), Some(span));
         }
         let (from, to) = span.bounds();
         self.offer(change, key, rows.range(from, to), Some(span))
@@ -183,6 +191,9 @@ impl<'a, 'b> Matcher<'a, 'b> {
                 let rest = Span { from: row.to_vec(), before: span.before.clone() };
                 self.unmet.push(Unmet { change, vnode: key.vnode(), rest, is_begun: true });
                 break;
+            }
+            if self.shape.is_spatial && !spatial::boxes_meet(self.changes[change].row, row) {
+                continue;
             }
             if found == FEW_ROWS {
                 let visits = self.visits.by_key.entry((key_hash(key.bytes()), key.vnode())).or_default();

@@ -276,7 +276,7 @@ impl<'a> Meeting<'a> {
             }
         }
         if let Kept::Unordered(_) = self.rows[other] {
-            let is_bounded = shape.sides[other].is_bounded();
+            let is_bounded = shape.is_spatial || shape.sides[other].is_bounded();
             probed =
                 self.probe_unordered(side, changes, &mut rest, if is_bounded { SCAN_ROWS_MAX } else { FEW_ROWS }, out)?;
             if !is_bounded && !rest.is_empty() && out.fuel().rows > LONE_ROWS_MAX as u64 {
@@ -348,7 +348,7 @@ impl<'a> Meeting<'a> {
             kept.prefetch(&keys);
             for &(at, key) in probes {
                 let rows = kept.filed_rows(key);
-                if rows.size() > SCAN_BYTES_MAX && shape.sides[other].is_bounded() {
+                if rows.size() > SCAN_BYTES_MAX && (shape.is_spatial || shape.sides[other].is_bounded()) {
                     large.push((at, key, rows));
                 } else {
                     matcher.offer_span(at, key, rows, Span::ALL)?;
@@ -565,6 +565,8 @@ fn offer_ranges<'a>(
 ) -> Result<(), OverBudget> {
     if probes.is_empty() {
         return Ok(());
+    } else if shape.is_spatial {
+        return super::spatial::offer_near(changes, probes, matcher);
     }
     let other = &shape.sides[1 - side];
     let place = |(_, key, _): &(usize, Key<'a>, Rows)| (key.vnode(), key.bytes());

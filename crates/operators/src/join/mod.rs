@@ -2,7 +2,7 @@
 //!
 //! - [`condition`] finds in the condition the ranges to probe, which also say what a watermark lets go of.
 //! - [`meeting`] and [`matcher`] do the joining, and [`crossing`] makes it cheap for a bound that moves,
-//!   [`stab`] for a point among intervals.
+//!   [`stab`] for a point among intervals, and [`spatial`] for shapes that are near each other.
 //! - [`kept`] holds a side's rows, and puts a key's in order only when that is needed.
 //! - [`cursor`] lets a change that meets very many rows take several steps.
 //! - [`place`] says where rows are kept: in their key's vnode, or spread over many if the join has no keys or the key
@@ -19,6 +19,7 @@ mod meeting;
 mod place;
 mod shape;
 mod side;
+mod spatial;
 mod stab;
 mod stored;
 mod tag;

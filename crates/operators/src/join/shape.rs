@@ -18,6 +18,8 @@ pub struct Shape {
     /// How many columns the output has. Those of a pair's right row are left out if nobody reads them.
     pub output_width: usize,
     pub mover: Option<Mover>,
+    /// As [`Condition::is_spatial`].
+    pub is_spatial: bool,
     /// Whether the matches of each row that can be in the output alone are counted. Without a condition they need not
     /// be, nor against a clock, whose one row makes every gain the first and every loss the last.
     pub counts_matches: bool,
@@ -28,7 +30,7 @@ pub struct Shape {
 impl Shape {
     pub fn new(join: &Join, inputs: &[Input], output_width: usize) -> Self {
         let width = inputs[LEFT].types.len();
-        let Condition { gates, rest, mut orders, crossing } = Condition::of(join, width);
+        let Condition { gates, rest, mut orders, crossing, is_spatial } = Condition::of(join, width);
         let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
         let hides_right_rows = !yields_pairs || (join.kind == JoinKind::Inner && output_width == width);
         let crossing = crossing.filter(|_| hides_right_rows && !inputs[RIGHT].append_only);
@@ -70,6 +72,7 @@ impl Shape {
             yields_pairs,
             output_width,
             mover: crossing.map(|crossing| Mover::new(&crossing, place)),
+            is_spatial,
             lows,
         }
     }

@@ -47,6 +47,7 @@ mod patterns;
 mod real;
 mod revisions;
 mod search;
+mod shapes;
 mod strings;
 mod system;
 mod time_template;
@@ -88,6 +89,12 @@ const TABLES: &[&[Builtin]] = &[
     patterns::FUNCTIONS,
     revisions::CASTS,
     revisions::FUNCTIONS,
+    shapes::CONSTRUCTORS,
+    shapes::ENCODINGS,
+    shapes::PROPERTIES,
+    shapes::IN_THE_PLANE,
+    shapes::ON_THE_EARTH,
+    shapes::FOR_JOINS,
     strings::FUNCTIONS,
     system::FUNCTIONS,
     time_template::FUNCTIONS,
@@ -131,9 +138,10 @@ fn fixed(scale: u8, args: &[Expr]) -> Option<u8> {
 }
 
 /// Whether a parameter accepts an argument without a cast. A `Numeric` parameter accepts any precision and scale, a
-/// `VarNumeric` one accepts every `numeric`, and a `timestamp` parameter also accepts `timestamptz`.
+/// `VarNumeric` one accepts every `numeric`, and a `timestamp` parameter also accepts `timestamptz`. A shape
+/// may have any modifier.
 pub(crate) fn takes(param: Type, arg: Type) -> bool {
-    param == arg
+    param == arg.as_shape().unwrap_or(arg)
         || matches!(
             (param, arg),
             (Type::Numeric { .. } | Type::VarNumeric, Type::Numeric { .. }) | (Type::Timestamp, Type::TimestampTz)

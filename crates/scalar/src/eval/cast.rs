@@ -7,8 +7,8 @@ use freshet_rows::value_at;
 
 use super::Operand;
 use super::kernel::{
-    AnyArray, Bool, Bytea, Call, Date, Float4, Float8, Int2, Int4, Int8, Interval, Json, Jsonb, Memo, Numeric, Param,
-    Text, Time, Timestamp, VarNumeric,
+    AnyArray, Bool, Bytea, Call, Date, Float4, Float8, Geometry, Int2, Int4, Int8, Interval, Json, Jsonb, Memo,
+    Numeric, Param, Text, Time, Timestamp, VarNumeric,
 };
 use super::magnitude;
 use crate::builtins::{Integer, narrow_float, wrong_kind};
@@ -17,11 +17,14 @@ use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::oid::{named_oid, split_named_oid};
 use crate::text::json::print_jsonb;
 use crate::text::{decimal, float4, float8, parse_as_released, parse_with_any_zone};
-use crate::{BigDecimal, Code, Decimal, Result, Zone, parse, print};
+use crate::{BigDecimal, Code, Decimal, Result, Zone, parse, print, shapes};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         (_, Type::Text) | (Type::Bool, _) => false,
+        (from, Type::GEOMETRY) if from.as_shape().is_some() => false,
+        (from, to) if to.as_shape().is_some() => from.as_shape() != Some(to),
+        (Type::Geometry { .. }, to) => to == Type::Jsonb,
         (Type::Array(from), Type::Array(to)) => can_fail(from.ty(), to.ty()),
         (Type::Oid | Type::NamedOid, _) => false,
         (Type::Int8, Type::Oid) => true,
@@ -61,6 +64,12 @@ fn convert(call: &Call, parse: impl Fn(&str, Type) -> Result<Value> + Copy) -> O
         (from, Type::Text) => call.rows(|row| Ok(print(&value_at(&arg.array, row & arg.mask()), from))),
         (Type::Text, to @ held_as_bytes!()) => each!(|text: Text| bytes_of(parse(text, to)?)),
         (Type::Text, to) => each!(|text: Text| parse(text, to)?),
+        (Type::Bytea, to) => each!(|bytes: Bytea| shapes::from_binary(bytes, to)?),
+        (Type::Geometry { .. }, to @ (Type::Json | Type::Jsonb)) => {
+            each!(|shape: Geometry| bytes_of(parse(&shapes::to_json(shape), to)?))
+        }
+        (from, to) if from.as_shape().is_some() && !can_fail(from, to) => same(),
+        (from, to) if from.as_shape().is_some() => each!(|bytes: Bytea| shapes::convert(bytes.to_vec(), to)?),
         (Type::Json, to) => each!(|json: Json| bytes_of(parse(json.0, to)?)),
         (Type::Jsonb, Type::Json) => each!(|json: Jsonb| print_jsonb(json).into_bytes()),
         (Type::Jsonb, Type::VarNumeric) => each!(|json: Jsonb| bytes_of(from_jsonb(json, call.ty)?)),

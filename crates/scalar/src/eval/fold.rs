@@ -108,7 +108,9 @@ pub fn can_fail(expr: &Expr) -> bool {
 pub fn is_tame(expr: &Expr) -> bool {
     match &expr.kind {
         ExprKind::Call(Function::Add | Function::Subtract | Function::Multiply, args) => args.iter().all(is_tame),
-        ExprKind::Call(Function::Cast, args) if args[0].ty != Type::Text => is_tame(&args[0]),
+        ExprKind::Call(Function::Cast, args) if args[0].ty != Type::Text && expr.ty.as_shape().is_none() => {
+            is_tame(&args[0])
+        }
         ExprKind::Call(Function::Named(name), args) if only_overflows(name, args) => args.iter().all(is_tame),
         _ => !can_fail(expr),
     }

@@ -14,6 +14,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
+use freshet_geo::Shape;
 use freshet_plan::{Element, Type, Value};
 use freshet_rows::array::List;
 use freshet_rows::{jsonb, value_at};
@@ -175,8 +176,11 @@ params! {
         }
     };
     Bytea: Some(Type::Bytea) => &'a [u8], |arg| bytes(arg, |bytes| bytes);
+    Uuid: Some(Type::Uuid) => &'a [u8], |arg| move |row: usize| arg.array.as_fixed_size_binary().value(row & arg.mask());
     Json: Some(Type::Json) => JsonText<'a>, |arg| bytes(arg, JsonText::stored);
     Jsonb: Some(Type::Jsonb) => jsonb::Jsonb<'a>, |arg| bytes(arg, jsonb::Jsonb);
+    Geometry: Some(Type::GEOMETRY) => Shape<'a>, |arg| bytes(arg, Shape::stored);
+    Geography: Some(Type::GEOGRAPHY) => Shape<'a>, |arg| bytes(arg, Shape::stored);
     TextArray: Some(Type::Array(Element::Text)) => List<'a>, |arg| lists(arg);
     Int4Array: Some(Type::Array(Element::Int4)) => List<'a>, |arg| lists(arg);
     JsonArray: Some(Type::Array(Element::Json)) => List<'a>, |arg| lists(arg);

@@ -3,7 +3,9 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringArray};
+use arrow::array::{
+    ArrayRef, BinaryArray, BooleanArray, BooleanBufferBuilder, FixedSizeBinaryArray, PrimitiveArray, StringArray,
+};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
     ArrowPrimitiveType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
@@ -105,6 +107,29 @@ impl Output for bool {
 
     fn finish(mut builder: Self::Builder, _: Type, nulls: Option<NullBuffer>) -> ArrayRef {
         Arc::new(BooleanArray::new(builder.finish(), nulls))
+    }
+}
+
+/// A UUID.
+impl Output for [u8; 16] {
+    type Builder = Vec<[u8; 16]>;
+
+    fn builder(len: usize) -> Self::Builder {
+        Vec::with_capacity(len)
+    }
+
+    #[inline]
+    fn add_to(self, builder: &mut Self::Builder, _: Type) -> Result<bool> {
+        builder.push(self);
+        Ok(true)
+    }
+
+    fn skip(builder: &mut Self::Builder) {
+        builder.push([0; 16]);
+    }
+
+    fn finish(builder: Self::Builder, _: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+        Arc::new(FixedSizeBinaryArray::new(16, builder.into_flattened().into(), nulls))
     }
 }
 

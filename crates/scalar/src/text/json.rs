@@ -255,6 +255,7 @@ pub(crate) fn to_json(value: &Value, ty: Type, zone: &Zone) -> String {
             let items = List { bytes, element }.values().map(|item| to_json(&item, element.ty(), zone));
             format!("[{}]", items.collect::<Vec<_>>().join(","))
         }
+        (Value::Bytes(bytes), Type::Geometry { .. }) => crate::shapes::to_json(freshet_geo::Shape::stored(bytes)),
         (_, Type::Timestamp | Type::TimestampTz) => {
             let text = text().replacen(' ', "T", 1);
             let has_only_hours = matches!(text.as_bytes(), [.., b'+' | b'-', _, _]);

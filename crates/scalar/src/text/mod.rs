@@ -11,6 +11,7 @@ use std::fmt::Write;
 
 pub use array::array_items;
 pub use datetime::{date, time, timestamp, timestamptz, write_date, write_time, write_timestamp};
+use freshet_geo::{Modifier, Shape};
 use freshet_plan::{Element, Type, Value};
 use freshet_rows::array::List;
 use freshet_rows::jsonb::{Jsonb, Kind};
@@ -22,18 +23,21 @@ pub use number::{decimal, float4, float8, integer, var_numeric};
 pub use self::expression::{expression, literal, operand, symbol};
 use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::error::quoted;
-use crate::{Code, Decimal, Error, Interval, Result, Zone, calendar, oid};
+use crate::{Code, Decimal, Error, Interval, Result, Zone, calendar, oid, shapes};
 
 /// The name that PostgreSQL's catalog gives the type.
 pub fn type_name(ty: Type) -> String {
     match ty {
         Type::Numeric { precision, scale } if precision < DIGITS_MAX => format!("numeric({precision},{scale})"),
         Type::Array(element) => type_name(element.ty()) + "[]",
+        Type::Geometry { modifier } | Type::Geography { modifier } => {
+            format!("{}{}", family_name(ty), Modifier(modifier))
+        }
         _ => family_name(ty),
     }
 }
 
-/// As [`type_name`], without a `numeric`'s precision and scale.
+/// As [`type_name`], without a `numeric`'s precision and scale, or a shape's modifier.
 pub fn family_name(ty: Type) -> String {
     let name = match ty {
         Type::Array(element) => return family_name(element.ty()) + "[]",
@@ -47,6 +51,8 @@ pub fn family_name(ty: Type) -> String {
         Type::Text => "text",
         Type::Bytea => "bytea",
         Type::Uuid => "uuid",
+        Type::Geometry { .. } => "geometry",
+        Type::Geography { .. } => "geography",
         Type::Date => "date",
         Type::Time => "time without time zone",
         Type::Timestamp => "timestamp without time zone",
@@ -136,6 +142,9 @@ pub(crate) fn parse_with_any_zone(text: &str, ty: Type, zone: &Zone) -> Result<V
         Type::TimestampTz => Value::Int(zone.to_utc(timestamp(text)?)?),
         Type::Json => JsonText::new(text).map(|_| Value::Bytes(text.into()))?,
         Type::Jsonb => Value::Bytes(json::jsonb(text)?),
+        Type::Geometry { .. } | Type::Geography { .. } => {
+            Value::Bytes(shapes::convert(freshet_geo::from_text(text)?, ty)?)
+        }
         Type::Array(element) => Value::Bytes(array::parse_array(text, element, zone)?),
         Type::Vector(element) => {
             let items = text.split_ascii_whitespace().map(|item| parse(item, element.ty()));
@@ -191,6 +200,9 @@ pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
         }
         (Value::Bytes(bytes), Type::Oid) => oid::split_named_oid(bytes).0.to_string(),
         (Value::Bytes(bytes), Type::NamedOid) => oid::split_named_oid(bytes).1.to_owned(),
+        (Value::Bytes(bytes), Type::Geometry { .. } | Type::Geography { .. }) => {
+            freshet_geo::to_hex(Shape::stored(bytes))
+        }
         (Value::Bytes(bytes), _) => format!("\\x{}", hex(bytes)),
         (&Value::Interval { months, days, micros }, _) => Interval { months, days, micros }.to_string(),
     }

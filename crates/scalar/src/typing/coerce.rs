@@ -42,6 +42,10 @@ fn context(from: Type, to: Type) -> Option<Context> {
         (Vector(from), Array(to)) if from == to => Some(Context::Implicit),
         (NamedOid | Int2 | Int4 | Int8, Oid) => Some(Context::Implicit),
         (NamedOid | Oid, Int4 | Int8) => Some(Context::Assignment),
+        (Text | Bytea | Geometry { .. }, Geometry { .. }) => Some(Context::Implicit),
+        (Bytea | Geometry { .. } | Geography { .. }, Geography { .. }) => Some(Context::Implicit),
+        (Geometry { .. } | Geography { .. }, Bytea) => Some(Context::Assignment),
+        (Geography { .. }, Geometry { .. }) | (Geometry { .. }, Json | Jsonb) => Some(Context::Explicit),
         (Json, Jsonb) | (Jsonb, Json) => Some(Context::Assignment),
         (Jsonb, _) if to == Bool || width(to).is_some() => Some(Context::Explicit),
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) | (Time, Interval) => Some(Context::Implicit),
@@ -198,6 +202,9 @@ fn common_type_for(usage: Use, exprs: &[Expr]) -> Result<Type> {
             _ => Expr::column(0, Type::VarNumeric),
         };
         return array_type(common_type_for(usage, &exprs.iter().map(item).collect::<Vec<_>>())?);
+    }
+    if let Some(plain) = ty.as_shape().filter(|_| exprs.iter().any(|expr| expr.ty != ty)) {
+        return Ok(plain);
     }
     if !ty.is_numeric() || exprs.iter().all(|expr| expr.ty == ty) {
         return Ok(ty);

@@ -68,6 +68,8 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
             let places = fold(args.remove(1));
             overload::call(named(name), vec![args.remove(0), places])
         }
+        // PostGIS is usually installed in that schema, and dumps name it.
+        _ if name.starts_with("public.st_") => resolve(&name["public.".len()..], args),
         _ => overload::call(named(usual_name(name, args.len())), args),
     }
 }
@@ -76,6 +78,8 @@ fn usual_name(name: &str, arity: usize) -> &str {
     match (name, arity) {
         ("ceiling", _) => "ceil",
         ("char_length" | "character_length", _) => "length",
+        ("st_geometryfromtext", _) => "st_geomfromtext",
+        ("st_geographyfromtext", _) => "st_geogfromtext",
         ("log", 1) => "log10",
         ("pow", _) => "power",
         ("substr", _) => "substring",

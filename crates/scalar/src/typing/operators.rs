@@ -14,6 +14,9 @@ pub fn binary(op: &str, left: Expr, right: Expr) -> Result<Expr> {
     let compare = |function, left: Expr, right: Expr| {
         let mismatch = undefined(op, &[left.ty, right.ty].map(|ty| Expr::column(0, ty)));
         match comparable(left, right) {
+            Ok((left, _)) if left.ty.as_shape().is_some() && ["<", "<=", ">", ">="].contains(&op) => {
+                Err(Code::NotSupported.error(format!("the operator {op} is not supported for shapes")))
+            }
             Ok((left, right)) => Ok(Expr::call(function, vec![left, right], Type::Bool)),
             Err(error) => Err(if error.code == Code::DatatypeMismatch { mismatch } else { error }),
         }

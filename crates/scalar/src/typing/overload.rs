@@ -69,6 +69,11 @@ fn cost(builtin: &Builtin, args: &[Expr]) -> Option<Cost> {
 pub(super) fn undefined(name: &str, args: &[Expr]) -> Error {
     let types: Vec<_> =
         args.iter().map(|arg| if is_unknown(arg) { "unknown".to_owned() } else { family_name(arg.ty) }).collect();
+    // PostGIS has far more functions and operators than Freshet.
+    let is_spatial_operator = name.contains(['&', '|', '@', '~', '#']) || ["<<", ">>", "<<->>"].contains(&name);
+    if name.starts_with("st_") || is_spatial_operator && args.iter().any(|arg| arg.ty.as_shape().is_some()) {
+        return Code::NotSupported.error(format!("{name}({}) is not supported", types.join(", ")));
+    }
     Code::UndefinedFunction.error(match &types[..] {
         _ if name.contains(char::is_alphabetic) => format!("function {name}({}) does not exist", types.join(", ")),
         [left, right] => format!("operator does not exist: {left} {name} {right}"),

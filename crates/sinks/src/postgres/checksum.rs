@@ -72,7 +72,9 @@ impl Hasher {
     pub fn undo_retyping(&mut self, column: &str, ty: Type, old: &str, new: &str) {
         let name = escape_identifier(column);
         let former = format!("{name}::{old}");
-        let expected = if is_text(new) { format!("{name}::{}", type_name(ty)) } else { format!("{former}::{new}") };
+        let is_builtin = ty.as_shape().is_none();
+        let expected =
+            if is_text(new) && is_builtin { format!("{name}::{}", type_name(ty)) } else { format!("{former}::{new}") };
         let text = if old == new || is_number(old) && is_number(new) {
             return;
         } else if is_text(old) {

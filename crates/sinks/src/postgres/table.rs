@@ -98,8 +98,8 @@ impl<'a> Table<'a> {
             null_patterns: BTreeSet::new(),
         };
         let all = 0..table.columns.len();
-        let mut definition =
-            list(all.clone(), |at| format!("{} {}", table.column(at), type_name(table.columns[at].ty)));
+        let types = table.types_to_create(client).await?;
+        let mut definition = list(all.clone(), |at| format!("{} {}", table.column(at), types[at]));
         if let Some(key @ [_, ..]) = table.key {
             definition += &format!(", UNIQUE ({})", list(key.iter().copied(), |at| table.column(at)));
         }
@@ -122,6 +122,24 @@ impl<'a> Table<'a> {
                 .await?;
         }
         Ok(table)
+    }
+
+    /// A shape gets PostGIS's type if the database has it, and is text otherwise.
+    async fn types_to_create(&self, client: &Client) -> Result<Vec<String>> {
+        const POSTGIS: &str = "SELECT extnamespace::regnamespace::text FROM pg_extension WHERE extname = 'postgis'";
+        let is_shape = |column: &Column| column.ty.as_shape().is_some();
+        if self.key.into_iter().flatten().any(|at| is_shape(&self.columns[*at])) {
+            let message = format!("a shape in the key of {} is not supported", self.name);
+            return Err(refusal(Condition::UNSUPPORTED, message, "Cast it to text in the view."));
+        }
+        let postgis = if self.columns.iter().any(is_shape) { client.query_opt(POSTGIS, &[]).await? } else { None };
+        let schema: Option<&str> = postgis.as_ref().map(|row| row.try_get(0)).transpose()?;
+        let name = |column: &Column| match schema {
+            _ if !is_shape(column) => type_name(column.ty),
+            Some(schema) => format!("{schema}.{}", type_name(column.ty)),
+            None => "text".to_owned(),
+        };
+        Ok(self.columns.iter().map(name).collect())
     }
 
     fn column(&self, at: usize) -> String {

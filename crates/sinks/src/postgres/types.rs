@@ -3,7 +3,8 @@
 use arrow::array::ArrayRef;
 use freshet_plan::{Type, Value};
 use freshet_rows::value_at;
-use freshet_scalar::{print, type_name};
+use freshet_scalar::text::quote_identifier;
+use freshet_scalar::{family_name, print, type_name};
 
 pub fn is_text(ty: &str) -> bool {
     ["text", "character varying"].contains(&ty)
@@ -88,6 +89,10 @@ pub fn fits(ty: Type, found: &str) -> bool {
             Type::Numeric { precision, scale } => has_digits(precision.saturating_sub(scale), scale),
             Type::Float4 => found == "double precision",
             Type::Jsonb => found == "json",
+            // PostGIS may be installed in any schema. A type that fits is written into queries, so that must need no quotes.
+            Type::Geometry { .. } | Type::Geography { .. } => found.split_once('.').is_some_and(|(schema, name)| {
+                quote_identifier(schema) == schema && (name == type_name(ty) || name == family_name(ty))
+            }),
             Type::Time | Type::Timestamp | Type::TimestampTz => found.replace("(6)", "") == type_name(ty),
             Type::Array(element) => {
                 found.strip_suffix("[]").is_some_and(|found| found != "double precision" && fits(element.ty(), found))

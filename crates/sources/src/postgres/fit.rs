@@ -36,6 +36,11 @@ impl SourceType {
         let item = match (self.base.as_str(), size.map(|size| (size >> 16, size & 0xffff))) {
             _ if !self.labels.is_empty() => freshet_sql::enum_type(&self.labels),
             ("box", _) => return "text".to_owned(),
+            _ if !self.is_array
+                && let Some(shape) = self.shape() =>
+            {
+                freshet_scalar::type_name(shape)
+            }
             ("numeric", Some((precision @ 1..=38, scale))) if scale <= precision => {
                 format!("numeric({precision}, {scale})")
             }
@@ -45,6 +50,11 @@ impl SourceType {
             _ => "text".to_owned(),
         };
         if self.is_array { item + "[]" } else { item }
+    }
+
+    /// PostGIS may be installed in any schema.
+    fn shape(&self) -> Option<Type> {
+        freshet_scalar::shapes::with_modifier(self.base.rsplit_once('.')?.1, self.modifier)
     }
 
     /// Whether PostgreSQL pads the values with spaces, where a column of this type here would see them.
@@ -127,6 +137,7 @@ impl SourceType {
             (_, Some(Declared::Name)) => base == "name",
             (Type::Text | Type::Json | Type::Bytea | Type::Uuid | Type::Bool, _) => true,
             (Type::Int2 | Type::Int4 | Type::Int8, _) => is_integer,
+            (Type::Geometry { .. } | Type::Geography { .. }, _) => self.shape() == Some(here),
             (Type::VarNumeric, _) => is_integer || base == "numeric",
             (Type::Numeric { scale, .. }, _) => {
                 is_integer || base == "numeric" && size.is_some_and(|it| it & 0xffff <= scale.into())
@@ -173,6 +184,8 @@ fn altered(text: &str, ty: Type, declared: Option<&Declared>) -> Option<String> 
         Type::Date => text.split([' ', 'T']).nth(1).is_none_or(|time| is_midnight(time) || time == "BC"),
         Type::Timestamp => has_whole_microseconds(text) && read(text, Type::TimestampTz).is_none_or(|it| it == value),
         Type::TimestampTz | Type::Interval => has_whole_microseconds(text),
+        // A column may give a shape an SRID, make it a multiple, or wrap its coordinates around the earth.
+        Type::Geometry { .. } | Type::Geography { .. } => read(text, Type::GEOMETRY) == Some(value),
         // Of two members with one name, `jsonb` keeps the last.
         Type::Jsonb => count_members(text) == count_members(&here),
         _ => true,

@@ -133,6 +133,7 @@ impl Binder<'_> {
         }
 
         let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
+        refuse(!is_plain && name.starts_with("st_"), "a spatial aggregate")?;
         Condition::WRONG_OBJECT_TYPE
             .unless(is_plain, format_args!("{name} is not an aggregate function that Freshet has"))?;
         if let Some(value) = self.reader_function(name, &call.args)? {

@@ -36,6 +36,11 @@ pub fn data_type(written: &DataType) -> Result<Type> {
         D::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
         D::Timestamp(..) => Type::TimestampTz,
         D::Interval { fields: None, precision: None } => Type::Interval,
+        D::Custom(name, words)
+            if let Some(ty) = scalar::shapes::named(builtin_name(name).trim_start_matches("public."), words) =>
+        {
+            ty?
+        }
         D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
             "numeric" => Type::VarNumeric,
             // Access lists are always NULL in the system catalog, so any type will do.
@@ -63,7 +68,7 @@ pub fn named_type(name: &str) -> Option<Type> {
 fn unsupported_type(written: &DataType) -> Error {
     Error::unsupported(format_args!("type {written}")).hint(
         "The types are boolean, smallint, integer, bigint, real, double precision, numeric, text, bytea, uuid, date, \
-         time, timestamp, timestamptz, interval, json, jsonb, and arrays of these.",
+         time, timestamp, timestamptz, interval, json, jsonb, arrays of these, geometry and geography.",
     )
 }
 

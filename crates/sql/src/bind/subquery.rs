@@ -232,7 +232,7 @@ impl Binder<'_> {
             return Ok(());
         }
         let (present, exprs) = (rel.ids(), Vec::from_iter(exprs));
-        let mut missing = &exprs.iter().flat_map(|expr| expr.columns()).collect() - &present;
+        let mut missing = &exprs.iter().flat_map(|expr| expr.columns()).collect::<Ids>() - &present;
         if missing.is_empty() {
             return Ok(());
         }

@@ -103,6 +103,7 @@ impl Binder<'_> {
                 return self.time_windows(&call.name, table, time, rest);
             }
             (name, _) if let Ok(value) = self.call(name, args) => self.one_row(value, column)?,
+            (name, _) if name.starts_with("st_") => return Err(Error::unsupported(format_args!("{name} in FROM"))),
             (name, _) => {
                 return Err(Condition::UNDEFINED_FUNCTION
                     .error(format!("no function {name} with {} arguments yields rows", args.len()))

@@ -74,7 +74,7 @@ pub fn order_joins(context: &Context, rel: Rel) -> Rel {
     });
 
     // A join without a key broadcasts its right side to every worker, so the largest relation goes on the left.
-    rest.sort_by_cached_key(|rel| Reverse(size(context, rel)));
+    rest.sort_by_cached_key(|rel| Reverse((size(context, rel), super::points::gives_points(rel, &conjuncts))));
     let mut joined = rest.remove(0);
     while !rest.is_empty() {
         let next = rest.iter().position(|next| has_condition(&joined, next, &conjuncts)).unwrap_or(0);

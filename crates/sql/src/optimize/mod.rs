@@ -22,6 +22,7 @@ mod panes;
 mod partitions;
 mod peaks;
 mod periods;
+mod points;
 mod predicates;
 mod push_down;
 mod reducers;

@@ -35,6 +35,8 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
         "savepoint" => ("SAVEPOINT", Control::Savepoint(savepoint(parser)?)),
         "release" => ("RELEASE", Control::Release(savepoint(parser)?)),
         "unlisten" => ignored(parser, "UNLISTEN"),
+        // Its types and functions are built in.
+        "create" if is_postgis(parser) => ignored(parser, "CREATE EXTENSION"),
         "analyze" => ignored(parser, "ANALYZE"),
         "refresh" => {
             refuse(words(parser).ends_with("with no data"), "WITH NO DATA")?;
@@ -50,6 +52,12 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
             return Ok(None);
         }
     }))
+}
+
+/// Whether `EXTENSION [IF NOT EXISTS] postgis` comes next.
+fn is_postgis(parser: &Parser) -> bool {
+    let is = |at: usize, wanted: &str| matches!(&parser.peek_nth_token_ref(at).token, Token::Word(word) if word.value.eq_ignore_ascii_case(wanted));
+    is(0, "extension") && is(if is(1, "if") { 4 } else { 1 }, "postgis")
 }
 
 /// `[SAVEPOINT] name`.

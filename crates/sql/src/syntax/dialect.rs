@@ -5,13 +5,26 @@
 
 use std::any::TypeId;
 
-use sqlparser::ast::{Expr, UnaryOperator};
+use sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 const LIBRARY: PostgreSqlDialect = PostgreSqlDialect {};
+
+/// The library parses these only together with PostgreSQL's own geometric types, whose names it would reserve.
+static SPATIAL_OPERATORS: [Token; 9] = [
+    Token::TwoWayArrow,
+    Token::AtSign,
+    Token::TildeEqual,
+    Token::AmpersandLeftAngleBracket,
+    Token::AmpersandRightAngleBracket,
+    Token::AmpersandLeftAngleBracketVerticalBar,
+    Token::VerticalBarAmpersandRightAngleBracket,
+    Token::ShiftLeftVerticalBar,
+    Token::VerticalBarShiftRight,
+];
 
 /// The dialect in which queries are parsed.
 #[derive(Debug)]
@@ -45,8 +58,16 @@ impl Dialect for Postgres {
         Some(parser.parse_subexpr(precedence).map(|operand| Expr::UnaryOp { op, expr: Box::new(operand) }))
     }
 
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Result<Expr, ParserError>> {
+        SPATIAL_OPERATORS.contains(&parser.peek_token_ref().token).then(|| {
+            let op = BinaryOperator::Custom(parser.next_token().to_string());
+            Ok(Expr::BinaryOp { left: left.clone().into(), op, right: parser.parse_subexpr(precedence)?.into() })
+        })
+    }
+
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
         match &parser.peek_token_ref().token {
+            token if SPATIAL_OPERATORS.contains(token) => Some(Ok(self.prec_value(Precedence::PgOther))),
             Token::Tilde
             | Token::TildeAsterisk
             | Token::ExclamationMarkTilde

@@ -287,7 +287,7 @@ fn dependencies(class: &Class, visible: &BTreeSet<u32>) -> Vec<Row> {
 /// The names of the functions that read and write a type, as text and in binary. Drivers choose their codecs by them.
 fn conversions(known: &KnownType, is_array: bool) -> [String; 4] {
     let name = if is_array { "array" } else { known.name };
-    let has_underscore = ["array", "date", "interval", "numeric", "uuid", "json", "time"];
+    let has_underscore = ["array", "date", "interval", "numeric", "uuid", "json", "time", "geo"];
     let separator = if has_underscore.iter().any(|start| name.starts_with(start)) { "_" } else { "" };
     ["in", "out", "recv", "send"].map(|direction| format!("{name}{separator}{direction}"))
 }
@@ -313,7 +313,7 @@ fn ty(known: &KnownType, is_array: bool) -> Row {
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => 'D',
         Type::Text => 'S',
         Type::Interval => 'T',
-        Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => 'U',
+        Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb | Type::Geometry { .. } | Type::Geography { .. } => 'U',
         _ => 'N',
     };
     row![

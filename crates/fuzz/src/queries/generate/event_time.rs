@@ -66,7 +66,7 @@ fn of_templates(seed: u64, templates: &str, zone: &'static str) -> Scenario {
 }
 
 /// Draws one alternative of each `{a|b}`. Those that begin with the same letter and a colon, as in `{k:a|b}`, are drawn alike.
-fn expand(template: &str, rng: &mut SmallRng) -> String {
+pub(crate) fn expand(template: &str, rng: &mut SmallRng) -> String {
     let draws: [u32; 26] = rng.random();
     let expand_one = |part: &str| {
         let Some((choice, rest)) = part.split_once('}') else { return part.to_owned() };

@@ -13,6 +13,7 @@ mod data;
 pub(super) mod event_time;
 mod expression;
 mod from;
+pub(super) mod geofences;
 mod idiom;
 pub(super) mod large;
 pub(super) mod retentions;

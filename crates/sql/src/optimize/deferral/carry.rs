@@ -297,7 +297,7 @@ impl Deferral<'_> {
 
     fn carry_through_filter(&self, rel: &mut Rel, mut conjuncts: Vec<Expr>, mut carried: Carried) -> Result<Carried> {
         let columns = rel.ids();
-        let outer: Ids = &conjuncts.iter().flat_map(Expr::columns).collect() - &columns;
+        let outer = &conjuncts.iter().flat_map(Expr::columns).collect::<Ids>() - &columns;
         let is_key = |it: &Expr| as_key(it, &columns, &outer).is_some() && without_raises(it) == *it;
         if self.loses_key(&conjuncts, &carried, is_key) {
             // A row whose key fails could match any outer row.

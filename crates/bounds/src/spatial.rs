@@ -1,0 +1,48 @@
+//! Decides which joins keep their rows in the order of their boxes. Their state depends on it, so it must never change.
+//!
+//! A side has one order, and only an order by time lets it forget. So a join on a band of time keeps that.
+
+use freshet_plan::{Expr, ExprKind, Function, Join, Type};
+
+use crate::joins::Across;
+
+/// Each is false for two shapes whose boxes do not meet, once one box has been widened by the third argument.
+const PREDICATES: [&str; 7] =
+    ["&&", "st_intersects", "st_covers", "st_coveredby", "st_contains", "st_within", "st_dwithin"];
+
+/// One side's shape in a spatial join, over that side's columns.
+pub struct Surroundings {
+    pub shape: Expr,
+    /// How far from it a match may be.
+    pub reach: Option<Expr>,
+}
+
+/// The shapes of a join's first spatial predicate between its sides. `width` is the number of left columns.
+pub fn spatial_sides(join: &Join, width: usize) -> Option<[Surroundings; 2]> {
+    let conjuncts = join.condition.as_ref()?.conjuncts();
+    let sides = conjuncts.iter().find_map(|conjunct| sides_of(conjunct, width))?;
+    let is_time = |expr: &Expr| matches!(expr.ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+    let ranges = conjuncts.iter().filter_map(|it| Across::of(it, width)).filter(|it| is_time(&it.operands[0]));
+    let bounded = [0, 1].map(|side| {
+        let lower = ranges.clone().filter(|range| range.bounds_from_below(side));
+        Vec::from_iter(lower.map(|range| range.operands.each_ref().map(Expr::columns)))
+    });
+    let is_band = bounded[0].iter().any(|columns| bounded[1].contains(columns));
+    (!is_band && !join.keys.iter().any(|key| is_time(&key.left))).then_some(sides)
+}
+
+fn sides_of(conjunct: &Expr, width: usize) -> Option<[Surroundings; 2]> {
+    let ExprKind::Call(Function::Named(name), args) = &conjunct.kind else { return None };
+    let [a, b, rest @ ..] = &args[..] else { return None };
+    if !PREDICATES.contains(&name.as_str()) || a.ty.as_shape().is_none() {
+        return None;
+    }
+    let is_on = |expr: &Expr, side| expr.columns().iter().all(|column| usize::from(*column >= width) == side);
+    let local = |expr: &Expr| expr.remap(&|column| column.checked_sub(width).unwrap_or(column));
+    let shapes = [[a, b], [b, a]].into_iter().find(|[left, right]| is_on(left, 0) && is_on(right, 1))?;
+    let mut sides = shapes.map(|shape| Surroundings { shape: local(shape), reach: None });
+    if let Some(reach) = rest.first() {
+        sides[[1, 0].into_iter().find(|side| is_on(reach, *side))?].reach = Some(local(reach));
+    }
+    Some(sides)
+}

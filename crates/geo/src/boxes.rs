@@ -1,0 +1,142 @@
+//! Boxes as sort keys, by which any ordered table finds those that meet a given one. A join's state depends on their bits.
+//!
+//! A box is a point in four dimensions: its least X and Y, and its negated greatest X and Y. It meets another box if
+//! none of the four is above a limit that the other sets. The key is that point's place on the Z-order curve, so each
+//! shape has one key whatever its size, and no grid has to suit the data.
+
+use crate::Rect;
+
+/// The bits of the last dimension. Those of the others are these, shifted left.
+const LANE: u128 = u128::MAX / 15;
+
+/// A box, rounded outwards to 32-bit floats. Its big-endian bytes sort as it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BoxKey(pub u128);
+
+impl BoxKey {
+    /// It meets nothing.
+    pub const NOWHERE: BoxKey = BoxKey(u128::MAX);
+
+    pub fn everywhere() -> BoxKey {
+        Self::of(Some(Rect { low: [f64::MIN; 2], high: [f64::MAX; 2] }))
+    }
+
+    pub fn of(bounds: Option<Rect>) -> BoxKey {
+        let Some([low, high]) = bounds.map(|bounds| bounds.rounded()) else { return Self::NOWHERE };
+        let sortable = |float: f32| match (float + 0.0).to_bits() {
+            bits if bits >> 31 == 0 => bits | 1 << 31,
+            bits => !bits,
+        };
+        let sides = [sortable(low[0]), sortable(low[1]), !sortable(high[0]), !sortable(high[1])];
+        BoxKey(sides.into_iter().fold(0, |key, side| key << 1 | spread(side)))
+    }
+
+    /// The greatest value in each dimension of a box that meets this one.
+    #[inline]
+    fn limits(self) -> u128 {
+        !((self.0 & (3 * LANE)) << 2 | (self.0 >> 2) & (3 * LANE))
+    }
+
+    #[inline]
+    pub fn meets(self, other: BoxKey) -> bool {
+        let limits = self.limits();
+        (0..4).fold(true, |meets, lane| meets & (other.0 & LANE << lane <= limits & LANE << lane))
+    }
+
+    /// The least key above `missed` that meets this box, given that `missed` does not.
+    pub fn next_meeting(self, missed: BoxKey) -> Option<BoxKey> {
+        let (limits, mut raisable, mut too_high) = (self.limits(), 0, 0);
+        for lane in (0..4).map(|lane| LANE << lane) {
+            let (own, limit) = (missed.0 & lane, limits & lane);
+            // The first bit in which they differ, and all later ones.
+            let differing = u128::MAX.unbounded_shr((own ^ limit).leading_zeros());
+            if own > limit { too_high |= differing } else { raisable |= differing & lane & !own }
+        }
+        // Setting a bit clears all later ones, which makes every dimension as low as it can be.
+        let bit = 1_u128.checked_shl((raisable & !too_high).trailing_zeros())?;
+        Some(BoxKey((missed.0 | bit) & !(bit - 1)))
+    }
+
+    /// The box around both.
+    #[inline]
+    fn union(self, other: BoxKey) -> BoxKey {
+        BoxKey((0..4).map(|lane| (self.0 & LANE << lane).min(other.0 & LANE << lane)).fold(0, |all, lane| all | lane))
+    }
+}
+
+/// Moves bit `n` to bit `4n`.
+fn spread(bits: u32) -> u128 {
+    let half = |bits: u64| {
+        let bits = (bits | bits << 24) & 0x0000_00ff_0000_00ff;
+        let bits = (bits | bits << 12) & 0x000f_000f_000f_000f;
+        let bits = (bits | bits << 6) & 0x0303_0303_0303_0303;
+        u128::from((bits | bits << 3) & 0x1111_1111_1111_1111)
+    };
+    half(u64::from(bits >> 16)) << 64 | half(u64::from(bits & 0xffff))
+}
+
+/// An R-tree over keys that are in order already, so one pass builds it.
+pub struct BoxTree {
+    /// The keys, and then each level's boxes around [`FANOUT`] neighbours of the level before.
+    levels: Vec<Vec<BoxKey>>,
+}
+
+const FANOUT: usize = 8;
+
+impl BoxTree {
+    pub fn new(keys: Vec<BoxKey>) -> Self {
+        let parents = |level: &Vec<BoxKey>| {
+            let unions = level.chunks(FANOUT).filter_map(|run| run.iter().copied().reduce(BoxKey::union));
+            (level.len() > FANOUT).then(|| unions.collect())
+        };
+        Self { levels: std::iter::successors(Some(keys), parents).collect() }
+    }
+
+    /// Appends the positions of the keys that meet a box, in order.
+    pub fn find(&self, wanted: BoxKey, found: &mut Vec<usize>) {
+        self.find_among(self.levels.len() - 1, 0, wanted, found);
+    }
+
+    fn find_among(&self, level: usize, first: usize, wanted: BoxKey, found: &mut Vec<usize>) {
+        for (at, _) in (first..).zip(&self.levels[level][first..]).take(FANOUT).filter(|(_, key)| wanted.meets(**key)) {
+            if level == 0 { found.push(at) } else { self.find_among(level - 1, at * FANOUT, wanted, found) }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn both_searches_find_exactly_the_boxes_that_meet() {
+        let mut draws = StdRng::seed_from_u64(1);
+        let mut rect = || {
+            let low = [(); 2].map(|()| f64::from(draws.random_range(-64..64)) / 4.0);
+            let scale = draws.random_range(0..8);
+            Rect { low, high: low.map(|low| low + f64::from(draws.random_range(0..1 << scale)) / 4.0) }
+        };
+        let mut stored = Vec::from_iter((0..2000).map(|_| Some(rect())).chain([None]).map(|it| (BoxKey::of(it), it)));
+        stored.sort_by_key(|(key, _)| *key);
+        let tree = BoxTree::new(stored.iter().map(|(key, _)| *key).collect());
+        for wanted in (0..300).map(|_| rect()) {
+            let meets = |at: &usize| stored[*at].1.is_some_and(|it| it.gap(&wanted) <= 0.0);
+            let (key, expected) = (BoxKey::of(Some(wanted)), Vec::from_iter((0..stored.len()).filter(meets)));
+            let (mut in_tree, mut by_skipping, mut at) = (Vec::new(), Vec::new(), 0);
+            tree.find(key, &mut in_tree);
+            while let Some(&(next, _)) = stored.get(at) {
+                by_skipping.extend(key.meets(next).then_some(at));
+                at = match key.next_meeting(next) {
+                    _ if key.meets(next) => at + 1,
+                    Some(least) => stored.partition_point(|(key, _)| *key < least),
+                    None => break,
+                };
+            }
+            assert_eq!((&in_tree, &by_skipping), (&expected, &expected), "{wanted:?}");
+            assert!(BoxKey::everywhere().meets(key) && !BoxKey::NOWHERE.meets(key));
+        }
+        assert!(!BoxKey::everywhere().meets(BoxKey::NOWHERE));
+    }
+}
