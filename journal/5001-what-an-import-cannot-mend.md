@@ -16,6 +16,11 @@ The import lists what could give a wrong row, and refuses until each is gone or 
 | `stored_policy_over_json_stops_binding` | The import casts both sides to `text`, which is how format 3 compared them. A cast to `jsonb` would pass more rows, such as `[ 1]` for `[1]`. It refuses any policy that still does not bind. |
 | `old_gateway_answers_after_upgrade` | A released binary can't be changed, and no check finds a gateway that is paused. The upgrade guide says so, and the case is deleted. |
 
+## A refusal must be exact
+
+The first version refused a store of Courier from format 2, for 20 sound views. The planner of format 2 wrote the year 1 for the earliest time, and today's writes `-infinity`, which counted as a changed constant.
+That had cost only a line in the status before. The import now passes over that constant, and clears the mark where format 4 has stored it. Other shapes can still name a sound view.
+
 ## The other options
 
 None of these was built.

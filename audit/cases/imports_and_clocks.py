@@ -115,6 +115,7 @@ def imported_folded_constant_is_not_named():
         time.sleep(7)  # For a checkpoint.
         upgrade()
         c.run("INSERT INTO t VALUES (1)")
+        assert until(lambda: c.sql("TABLE tags")[0] == 200, 20)
         held, right, problems = c.run("TABLE tags"), c.run(query), c.status()["problems"]
         return held != right and "tags" not in str(problems), f"the view has {held}, its query {right}; the problems are {problems}"
 

@@ -27,7 +27,9 @@ use crate::tree::{EMPTY_MAP, Tree};
 type Result<T> = std::result::Result<T, ImportError>;
 
 pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
-    complete_catalog(reshape_catalog(old)?)
+    let mut catalog = reshape_catalog(old)?;
+    crate::outdated::acquit(&mut catalog);
+    complete_catalog(catalog)
 }
 
 /// Gives a catalog the fields of the live types. Every catalog that the ledger refers to gets this.

@@ -4,23 +4,52 @@
 //! [`Catalog::outdated`]. The gateways then build those again that lose nothing by it, and `doubts` asks about the others.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use freshet_plan::{Bound, Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Op, Plan, Type, Value};
+use freshet_protocol::ViewId;
 
 use crate::finite_times::is_time;
 use crate::tree::Tree;
 
 pub fn note(catalog: &mut Catalog) {
-    let plans = catalog.views.iter().filter_map(|(id, view)| Some((*id, view.materialized.as_ref()?.plan.clone())));
-    for (id, plan) in Vec::from_iter(plans) {
-        let (anew, meets_correction) = freshet_sql::plan_anew(catalog, id);
-        // Of a call on constants only the result is left in a plan, or only a choice that depended on it.
-        let is_misfolded = meets_correction && anew.as_ref() != Some(&*plan);
-        let differs = |anew: Plan| has_stray_zone(&plan, &anew) || has_other_constant(&plan, &anew);
-        if is_misfolded || has_faulty_operator(catalog, &plan) || anew.is_some_and(differs) {
+    for (id, plan) in plans(catalog) {
+        if may_be_wrong(catalog, id, &plan) {
             catalog.outdated.insert(catalog.origin(id));
         }
     }
+}
+
+/// The import into format 4 also noted the sound views whose only fault was [the earliest time](is_earliest_of_format_2).
+pub fn acquit(catalog: &mut Catalog) {
+    for (id, plan) in plans(catalog) {
+        let origin = catalog.origin(id);
+        if catalog.outdated.contains(&origin)
+            && count(&*plan, &is_earliest_of_format_2) > 0
+            && !may_be_wrong(catalog, id, &plan)
+        {
+            catalog.outdated.remove(&origin);
+        }
+    }
+}
+
+fn plans(catalog: &Catalog) -> Vec<(ViewId, Arc<Plan>)> {
+    catalog.views.iter().filter_map(|(id, view)| Some((*id, view.materialized.as_ref()?.plan.clone()))).collect()
+}
+
+fn may_be_wrong(catalog: &mut Catalog, id: ViewId, plan: &Plan) -> bool {
+    let (anew, meets_correction) = freshet_sql::plan_anew(catalog, id);
+    // Of a call on constants only the result is left in a plan, or only a choice that depended on it.
+    let is_misfolded = meets_correction && anew.as_ref() != Some(plan);
+    let differs = |anew: Plan| has_stray_zone(plan, &anew) || has_other_constant(plan, &anew);
+    is_misfolded || has_faulty_operator(catalog, plan) || anew.is_some_and(differs)
+}
+
+/// The planner of format 2 wrote the year 1 where today's writes `-infinity`. `finite_times` keeps such a plan right.
+fn is_earliest_of_format_2(expr: &Expr) -> bool {
+    const DAYS: i64 = -719_162;
+    let earliest = if expr.ty == Type::Date { DAYS } else { DAYS * 86_400_000_000 };
+    is_time(expr.ty) && expr.kind == ExprKind::Literal(Value::Int(earliest))
 }
 
 fn has_faulty_operator(catalog: &Catalog, plan: &Plan) -> bool {
@@ -102,6 +131,7 @@ fn has_other_constant(plan: &Plan, anew: &Plan) -> bool {
             let item = if let Type::Array(element) = expr.ty { element.ty() } else { expr.ty };
             matches!(&expr.kind, ExprKind::Literal(value) if *value != Value::Null)
                 && (is_time(item) || matches!(item, Type::Text | Type::Time))
+                && !is_earliest_of_format_2(expr)
         };
         BTreeSet::from_iter(find(plan, &is_wanted))
     };
@@ -144,6 +174,26 @@ mod tests {
         catalog.views.values_mut().next_back().unwrap().sql = query.to_owned();
         note(&mut catalog);
         !catalog.outdated.is_empty()
+    }
+
+    #[test]
+    fn the_earliest_time_of_format_2_makes_no_view_outdated() {
+        for ty in ["date", "timestamp", "timestamptz"] {
+            let [today, earlier, other] = ["-infinity", "0001-01-01", "0002-01-01"]
+                .map(|time| format!("SELECT greatest(at::{ty}, '{time}') AS at FROM t"));
+            let mut catalog = Catalog::default();
+            let ddl = format!(
+                "CREATE TABLE t (at {ty}); CREATE MATERIALIZED VIEW sound AS {earlier}; CREATE MATERIALIZED VIEW wrong AS {other}"
+            );
+            freshet_sql::define(&mut catalog, &freshet_sql::parse(&ddl).unwrap()).unwrap();
+            catalog.views.values_mut().for_each(|view| view.sql.clone_from(&today));
+            let wrong = BTreeSet::from_iter(catalog.views.keys().next_back().copied());
+            note(&mut catalog);
+            assert_eq!(catalog.outdated, wrong, "{ty}");
+            catalog.outdated = catalog.views.keys().copied().collect();
+            acquit(&mut catalog);
+            assert_eq!(catalog.outdated, wrong, "{ty}");
+        }
     }
 
     #[test]
