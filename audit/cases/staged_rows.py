@@ -73,7 +73,7 @@ def deferred_key_stops_tables_apart():
             CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS
                 'BEGIN UPDATE public.orders SET touched = true WHERE id = new.of_order; RETURN new; END';
             CREATE TRIGGER f BEFORE INSERT ON lines FOR EACH ROW EXECUTE FUNCTION f()""")
-        c.run("CREATE TABLE o (id INT PRIMARY KEY, code INT) WITH (on_conflict = 'replace'); CREATE TABLE l (id INT PRIMARY KEY, of_order INT)")
+        c.run("CREATE TABLE o (id INT PRIMARY KEY, code INT) WITH (on_conflict = 'replace'); CREATE TABLE l (id INT PRIMARY KEY, of_order INT) WITH (on_conflict = 'replace')")
         c.run("CREATE MATERIALIZED VIEW orders AS TABLE o; CREATE MATERIALIZED VIEW lines AS TABLE l")
         c.run(f"CREATE SINK s FROM lines, orders WITH ({pg.options})")
         c.run("INSERT INTO o VALUES (1, 1), (2, 2); INSERT INTO l VALUES (1, 2)")
