@@ -35,6 +35,8 @@ pub struct History {
     pub doomed: Option<(TeamId, ViewId)>,
     /// The same engine halts in its next stage, to have this view forked off.
     pub costly: Option<(TeamId, ViewId)>,
+    /// When that was last done to each view.
+    pub found_costly: BTreeMap<ViewId, tokio::time::Instant>,
     /// Each job of a fork's engine takes up to this much longer.
     pub fork_job_cost: std::time::Duration,
     /// How many backups were finished and checked.

@@ -1,10 +1,12 @@
 //! Replaces, stops and resumes sinks' views while they and their replacements are forked off and merged back.
 //!
 //! A destination must be right at every epoch that it is sent. Only a view that has been stopped may have a gap, and not
-//! at an epoch that its team had saved by then, or that a query has shown.
+//! at an epoch that its team had saved by then, or that a query has shown. A view that turns costly just as it is replaced is
+//! stopped too, since no fork is made for a view that the newest catalog lacks.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use freshet_plan::{Catalog, Relation, Replica};
 use freshet_protocol::results::Failure;
@@ -12,6 +14,7 @@ use freshet_protocol::status::Status;
 use freshet_protocol::{Epoch, Timestamp, ViewId};
 use freshet_sharing::{Organizer, adopt_forks, unadopted_forks};
 use futures::future::{join, join_all};
+use tokio::time::Instant;
 
 use super::forks::{ORGANIZER_STEP, end_due_moves};
 use super::{Client, TABLES, VIEWS, View, sinks};
@@ -19,6 +22,12 @@ use crate::world::{Dice, World};
 
 /// The view that is stopped and resumed. `by_zone` and its reader are replaced.
 const STOPPED: &str = "astray";
+const REPLACED: [&str; 2] = ["by_zone", "busiest"];
+/// The leader has forked a view off so long after a worker has found it costly.
+const FORKING_TIME: Duration = Duration::from_secs(1);
+
+/// For the former views of each swap: when it was last asked for, and the first epoch of the catalog at that time.
+type Swaps = BTreeMap<[ViewId; 2], (Instant, Epoch)>;
 
 /// Returns once the storm is over, all forks are closed, and every sink has caught up.
 pub async fn change_forked_views(world: &World, mut dice: Dice) {
@@ -31,7 +40,7 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
     }
     let (sinks, last) = (client.catalog.sinks.by_name.clone(), Cell::new(None));
     let sent = BTreeMap::from_iter(sinks.keys().map(|name| (&**name, Cell::new(Epoch(0)))));
-    let mut saved = Vec::new();
+    let (mut saved, mut swaps) = (Vec::new(), Swaps::new());
     let change = async {
         let (mut organizer, mut clock) = (Organizer::new(1000), Timestamp(0));
         while world.is_stormy() || client.has_forks_to_merge(&mut BTreeMap::new(), true) || client.has_stop() {
@@ -49,7 +58,7 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
                 }
                 0..2 if is_eager && !(view.name == STOPPED && client.has_stop()) => client.find_costly(view),
                 2 if is_eager => world.recorder.history().costly = client.staged().pop().map(|(id, it)| (it.team, id)),
-                3..6 => client.replace_or_swap(&status, is_eager).await,
+                3..6 => client.replace_or_swap(&status, is_eager, &mut swaps).await,
                 6 | 7 => {
                     let stopped = VIEWS.iter().find(|view| view.name == STOPPED).expect("it is one of them");
                     if !client.has_stop() && client.is_built(stopped) {
@@ -74,9 +83,12 @@ pub async fn change_forked_views(world: &World, mut dice: Dice) {
         last.set(Some(client.acknowledged));
     };
     let read = |view: &View| sinks::read(world, dice.fork(), &sinks[view.name], &last, &sent[view.name]);
-    let ((), all) = join(change, join_all(VIEWS.iter().map(read))).await;
+    let ((), mut all) = join(change, join_all(VIEWS.iter().map(read))).await;
     client.follow_swaps().await;
-    for (view, received) in VIEWS.iter().zip(&all) {
+    for (view, received) in VIEWS.iter().zip(&mut all) {
+        if REPLACED.contains(&view.name) {
+            received.hurried_swaps = client.hurried_swaps(&swaps);
+        }
         sinks::judge(view, received, &client.timeline, view.name == STOPPED);
         let netted = saved.iter().find(|epoch| view.name == STOPPED && received.lacks(**epoch));
         assert_eq!(netted, None, "an epoch that was saved or shown of {STOPPED} has not been sent");
@@ -117,7 +129,7 @@ impl Client<'_> {
         }
     }
 
-    async fn replace_or_swap(&mut self, status: &Status, may_replace: bool) {
+    async fn replace_or_swap(&mut self, status: &Status, may_replace: bool, swaps: &mut Swaps) {
         let uplink = self.world.uplink(&mut self.dice);
         let is_built = |(_, replica): &(ViewId, Replica)| {
             let cluster = uplink.cluster();
@@ -130,8 +142,26 @@ impl Client<'_> {
                 self.try_request(status, &format!("CREATE OR REPLACE MATERIALIZED VIEW by_zone AS {query}")).await;
             }
         } else if self.staged().iter().all(is_built) {
+            let former = REPLACED.map(|name| match self.catalog.find(name) {
+                Some(Relation::View(id)) => id,
+                _ => panic!("there is no view {name}"),
+            });
+            swaps.insert(former, (Instant::now(), self.catalog_since));
             self.try_change(status, |catalog| freshet_sql::swap(catalog).is_ok()).await;
         }
+    }
+
+    /// The epochs of the swaps whose former views were found costly just before they were asked for, or afterwards.
+    fn hurried_swaps(&self, swaps: &Swaps) -> BTreeSet<Epoch> {
+        let history = self.world.recorder.history();
+        let swapped = self.timeline.windows(2).filter(|pair| pair[0].1.shows_least != pair[1].1.shows_least);
+        let mut hurried = BTreeSet::new();
+        for (former, (asked, before)) in swaps {
+            if former.iter().filter_map(|view| history.found_costly.get(view)).any(|at| *at + FORKING_TIME > *asked) {
+                hurried.extend(swapped.clone().map(|pair| pair[1].0).find(|epoch| epoch > before));
+            }
+        }
+        hurried
     }
 
     async fn stop_or_resume(&mut self, status: &Status, may_stop: bool) {

@@ -43,6 +43,8 @@ pub(super) struct Received {
     gaps: BTreeMap<Epoch, Gap>,
     /// The first epoch of each `RESUME`. If a stop has spared all before that, its gap has only the view's backfill.
     resumes: BTreeSet<Epoch>,
+    /// The epoch of each swap that came too soon for the replaced view to be forked off, so that it was stopped instead.
+    pub(super) hurried_swaps: BTreeSet<Epoch>,
 }
 
 impl Received {
@@ -202,7 +204,13 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
         let tables = &timeline.iter().rfind(|(since, _)| *since <= epoch).expect("a batch came first").1;
         if received.lacks(epoch) {
             assert!(!received.changes.contains_key(&epoch), "{name} was sent at epoch {epoch}, which is in a gap");
-            assert!(has_stops || !has_begun || is_in_error(view, tables), "{name} has a needless gap at epoch {epoch}");
+            let mut stops = received.gaps.values().filter(|gap| gap.contains(epoch) && gap.cause == GapCause::Stop);
+            let may_be_stopped =
+                has_stops || stops.any(|gap| gap.end.is_some_and(|end| received.hurried_swaps.contains(&end)));
+            assert!(
+                may_be_stopped || !has_begun || is_in_error(view, tables),
+                "{name} has a needless gap at epoch {epoch}"
+            );
             // A sink goes by the cause to name a gap, and to wait before it.
             let causes = Vec::from_iter(received.gaps.values().filter(|gap| gap.contains(epoch)).map(|gap| gap.cause));
             let mut builds =

@@ -147,6 +147,7 @@ impl Core {
                 let costly = recorder.history().costly.take_if(|(costly, _)| *costly == team);
                 if let Some(((_, view), dataflow)) = costly.zip(engine.as_dataflow()) {
                     dataflow.find_costly(view);
+                    recorder.history().found_costly.insert(view, Instant::now());
                 }
                 job(&mut *engine);
                 watch.signals().interrupted &= engine.as_model().is_some_and(|model| model.runaway.is_some());
