@@ -35,11 +35,13 @@ Each of these was our first guess, and wrong.
 | The distance to an edge from the nearest point on it | From the cross product. They differed in the 14th digit. |
 | The standard library's shortest digits | Ryū's, which takes the even digit in a tie: `…212.62`, not `…212.63`. |
 | A box around all rings | Around the outer ones. It shows for a polygon at the date line that is cast to `geometry`. |
+| A point's distance to the nearest of a polygon's rings | To the ring that keeps it out. It shows for a hole that sticks out. |
+| `ST_LineLocatePoint` picks its edge by the distance | By its square, which breaks ties differently. That showed twice in 142,000 calls. |
 | A ring that is one point covers that point | It skips edges without a length. |
 | Longitude and latitude wrap by themselves | Both wrap if either is out of range, which turns -180 into 180. |
 | A geography collection's length counts its lines | It counts its polygons too, and so does its perimeter. |
 
-We did not follow PostGIS where it has no dependable answer. For a geography with an empty member it gave a distance of 0, NULL, 6,279 km in place of 73 m, or an error. It reads memory that it has not set in `ST_LineLocatePoint` of an empty point.
+We did not follow PostGIS where it has no dependable answer. For a geography with an empty member it gave a distance of 0, NULL, 6,279 km in place of 73 m, or an error. It reads memory that it has not set in `ST_LineLocatePoint` of an empty point. When its server crashed in a campaign we blamed those, wrongly: it was GEOS, on a predicate of a collection, which we refuse. The fuzzer sends it none of the three.
 Two of 90,670 calls differed on shapes that are not valid. The fuzzer counts those, and the manual says so.
 
 **Not built.** `ST_Buffer` and a geography's `ST_Area` each need more trigonometry that we would have to own. `&&` for geographies compares boxes in three dimensions. Debezium's `{wkb, srid}` objects are refused as malformed GeoJSON.

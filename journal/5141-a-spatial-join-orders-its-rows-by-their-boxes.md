@@ -39,7 +39,7 @@ These are counts for one probe, from a model of the search over 50,000 fences th
 
 ## What has been measured
 
-The fuzzer's `geofences` compares every epoch with PostGIS through moves, crashes, replans and spilling. With 50,000 fences and 200,000 trucks on one worker thread, the 9,037 matches and their checksum were PostGIS's.
+The fuzzer's `geofences` compares every epoch with PostGIS through moves, crashes, replans and spilling. With 50,000 fences and 200,000 trucks on one worker thread, the 9,037 matches and their checksum were PostGIS's. So they were on three workers of which two were killed in turn, and so was an outer join on `ST_DWithin` of geographies. Loading all fences at once after the trucks has each probe 256 lanes, and got the view forked off for a while.
 
 **The target has not been measured**, since only a build at `opt-level = 1` on shared cores was at hand. A profile of that build shows where to look. Our guess was that a pass over the fences costs 20 ns a row. It was a cache miss for each, since a row has its shape in it, and took about a third of the time at 10,000 moves an epoch. So a probe is now taken to cost as much as 64 rows of a pass, and no longer 256.
 

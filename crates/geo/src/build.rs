@@ -56,6 +56,10 @@ pub fn with_srid(shape: Shape, srid: i32) -> Result<Vec<u8>> {
 
 /// As `ST_Force2D`.
 pub fn flat(shape: Shape) -> Result<Vec<u8>> {
+    if shape.is_empty() {
+        let mut out = Writer::new(shape.srid(), Dimensions::default())?;
+        return out.empty(shape.kind()).map(|()| out.finish());
+    }
     changed(shape, shape.srid(), Dimensions::default(), |_| {})
 }
 

@@ -34,6 +34,18 @@ fn to_edge(point: Coord, edge: [Coord; 2]) -> f64 {
     nearest_on(edge, point).1
 }
 
+/// PostGIS picks a line's nearest edge by this, and its rounding decides between two that are equally near.
+fn square_to_edge(point: Coord, [a, b]: [Coord; 2]) -> f64 {
+    let dot = |a: Coord, b: Coord| a.x * b.x + a.y * b.y;
+    let (along, offset) = (b - a, point - a);
+    let across = offset.x * along.y - offset.y * along.x;
+    match dot(offset, along) {
+        ..=0.0 => dot(offset, offset),
+        ahead if ahead >= dot(along, along) => dot(point - b, point - b),
+        _ => across * across / dot(along, along),
+    }
+}
+
 fn to_part(point: Coord, part: Node) -> f64 {
     freshet_limits::interruption_point();
     let path = if part.kind == Kind::Polygon { separating_ring(part, point) } else { part.paths().next() };
@@ -145,8 +157,9 @@ pub(crate) fn fraction_along(
 
 /// As `ST_LineLocatePoint`.
 pub fn locate_on_line(line: Shape, point: Shape) -> Result<Option<f64>> {
-    Ok(line_and_point(line, point)?
-        .map(|(path, point)| fraction_along(path, |edge| nearest_on(edge, point), edge_length)))
+    Ok(line_and_point(line, point)?.map(|(path, point)| {
+        fraction_along(path, |edge| (nearest_on(edge, point).0, square_to_edge(point, edge)), edge_length)
+    }))
 }
 
 /// As `ST_LineInterpolatePoint`, for a line without Z or M.

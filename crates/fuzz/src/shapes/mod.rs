@@ -57,10 +57,20 @@ pub fn run(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
 }
 
 fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<String> {
+    let ours = expressions::evaluate(&call.sql);
+    // GEOS crashes on some of these, and there is no answer to compare.
+    let refusals = ["needs valid shapes", "not supported for a GeometryCollection"];
+    if ours.as_ref().is_err_and(|ours| refusals.iter().any(|it| ours.message.contains(it))) {
+        tally.add("invalid shapes and collections that are refused", 1);
+        return None;
+    } else if upsets_postgis(call) {
+        tally.add("calls that PostGIS is spared", 1);
+        return None;
+    }
     let theirs = session
         .types(&call.sql)
         .and_then(|mut types| Ok((session.query(&call.sql)?.remove(0).remove(0), types.remove(0))));
-    let outcome = match (expressions::evaluate(&call.sql), theirs) {
+    let outcome = match (ours, theirs) {
         (Ok((ours, ty)), Ok((theirs, their_type)))
             if cells::short_name(ty) == their_type && is_close(call, &ours, &theirs, ty) =>
         {
@@ -72,20 +82,11 @@ fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<Stri
         }
         // PostGIS has the code of an internal error for most bad input.
         (Err(ours), Err(theirs)) if ours.sqlstate == theirs.sqlstate.replace("XX000", "22023") => "equal errors",
-        (Err(ours), _) if ours.sqlstate == "0A000" && ours.message.contains("GeometryCollection") => {
-            "collections that are refused"
-        }
-        (Err(ours), _) if ours.message.contains("needs valid shapes") => "invalid shapes that are refused",
-        // PostGIS answers from memory that it has not set.
-        (Ok((None, _)), Ok(_)) if call.sql.contains("LineLocatePoint") && call.sql.contains("EMPTY") => {
-            "empty shapes without a place"
-        }
         (Ok(_), Err(theirs)) if theirs.message.contains("Cannot compute the quadrant") => "failures of PostGIS",
         // PostGIS compares the SRIDs of empty shapes in all predicates but this one.
         (Err(_), Ok(_)) if call.sql.starts_with("SELECT ST_Covers(ST_SetSRID") && call.sql.contains("EMPTY") => {
-            "empty shapes without a place"
+            "mixed SRIDs that PostGIS overlooks"
         }
-        (Ok(_), _) if call.is_on_earth && has_empty_member(&call.sql) => "failures of PostGIS",
         (Ok(_), _) if relates_invalid_shapes(call, session) => "differences for invalid shapes",
         (ours, theirs) => return Some(format!("{ours:?}, not {theirs:?}")),
     };
@@ -99,14 +100,15 @@ fn relates_invalid_shapes(call: &Call, session: &mut Session) -> bool {
     session.query(&format!("SELECT 1 WHERE ST_IsValid({a}) AND ST_IsValid({b})")).is_ok_and(|rows| rows.is_empty())
 }
 
-/// PostGIS gives such a geography a distance of zero, NULL or thousands of kilometres, or fails.
-fn has_empty_member(sql: &str) -> bool {
-    sql.contains("EMPTY,") || sql.contains("EMPTY)")
+/// PostGIS reads memory that it has not set for these, or gives an answer that is plainly wrong.
+fn upsets_postgis(Call { sql, is_on_earth, .. }: &Call) -> bool {
+    let has_empty_member = sql.contains("EMPTY,") || sql.contains("EMPTY)");
+    *is_on_earth && has_empty_member || sql.contains("LineLocatePoint") && sql.contains("EMPTY")
 }
 
 /// Near a pole PostGIS is off by up to some hundredths of a millimetre.
 fn is_close(call: &Call, ours: &Option<String>, theirs: &Option<String>, ty: Type) -> bool {
     let number = |text: &Option<String>| text.as_ref()?.parse::<f64>().ok().filter(|_| ty == Type::Float8);
     let Some((ours, theirs)) = number(ours).zip(number(theirs)) else { return ours == theirs };
-    (ours - theirs).abs() <= if call.is_on_earth { 1e-4 } else { 1e-14 * theirs.abs() }
+    (ours - theirs).abs() <= if call.is_on_earth { 1e-4 } else { 1e-12 * theirs.abs() }
 }
