@@ -1101,3 +1101,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value
 - [5060](5060-a-leap-pins-the-store.md) A leap pins the store, and one command replays it with the right times
 - [5061](5061-an-expiry-changes-after-a-checkpoint.md) An expiry changes only after a checkpoint
+- [5120](5120-guards-before-the-engine-changes.md) Six guards, before the engine changes
