@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Shared, disagreement};
 
-/// An answer takes a worker a few milliseconds, if it has a thousand views.
+/// Each question has every worker of both twins read a little state for each view.
 const INTERVAL: Duration = Duration::from_secs(10);
 /// A twin that takes longer is behind or has been closed, and is asked again later.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
