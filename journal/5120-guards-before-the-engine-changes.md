@@ -43,7 +43,7 @@ The comparison hashes every table of every running node. Its first two failures 
 
 A test that rolled back after every single step never ended. A generation that begins within an epoch first runs another round of the saved part, so it needs two steps to get further.
 
-`Local` had loaded one vnode in each call, and each call reads the control group's files to count the cores. Loading all at once paid for the comparison: the test of skipping went from 64 s to 16 s.
+`Local` had loaded one vnode in each call, and each call reads the control group's files to count the cores. Loading all at once paid for the comparison: the test of skipping went from 64 s to 16 s, in single runs on a busy machine.
 
 ## The planted bugs
 
