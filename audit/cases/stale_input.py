@@ -97,6 +97,21 @@ def record_of_no_row_leaves_outdated_value():
 
 
 @bug
+def record_just_after_trust_leaves_outdated_value():
+    """A record that names no row comes right after `kafka_trust_rows`. A reader from before that statement stores it, and
+    its doubt then counts as ended. More than half of these rounds showed that."""
+    with Broker() as broker, Cluster(workers=1) as c:
+        table = Changes(broker, c, "t", "debezium")
+        for turn in range(8):
+            table.send([(1, "old", "1")])
+            c.run("ALTER TABLE t SET (kafka_trust_rows = 'true')")
+            table.send([(1, "new", None)], has_keys=False)
+            if table.send([(1, UNAVAILABLE, "2")]) == [[1, "old", "2.0"]]:
+                return True, f"the row keeps its old value in round {turn}"
+        return False, "no row keeps a value that the record may have changed"
+
+
+@bug
 def refusal_before_upgrade_leaves_outdated_value():
     """Format 3 did not note which rows had missed a record, so those keep their old large values."""
     with Broker() as broker, old_cluster() as (c, upgrade):

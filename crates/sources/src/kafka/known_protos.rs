@@ -17,6 +17,8 @@ const FILES: &[(&str, &str)] = &[
     ),
     ("confluent/type/decimal", "message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }"),
     ("confluent/type/variant", "message Variant { bytes metadata = 1; bytes value = 2; }"),
+    // Python's serializer also has the decimal under this path.
+    ("confluent/types/decimal", r#"import public "confluent/type/decimal.proto";"#),
     (
         "google/type/calendar_period",
         "enum CalendarPeriod { CALENDAR_PERIOD_UNSPECIFIED = 0; DAY = 1; WEEK = 2; FORTNIGHT = 3; MONTH = 4;
@@ -102,5 +104,8 @@ mod tests {
         );
         let json = protobuf_to_json(&schema, &[0x0a, 4, 0x10, 2, 0x18, 3]).unwrap();
         assert_eq!(str::from_utf8(&json).unwrap(), r#"{"due":{"year":0,"month":2,"day":3}}"#);
+        let of_python = r#"syntax = "proto3"; import "confluent/types/decimal.proto";
+            message Order { confluent.type.Decimal total = 1; }"#;
+        protobuf_to_json(of_python, &[]).unwrap();
     }
 }

@@ -98,7 +98,12 @@ impl Definer<'_> {
         let options = changed(options_of_source(&before), &given)?;
         if let Some(TableSource::Kafka(source)) = self.catalog.sources.get_mut(&id) {
             source.key_format = key_format(&options);
-            source.trusted = source.trusted.wrapping_add(options.contains_key(TRUST_ROWS).into());
+            if options.contains_key(TRUST_ROWS) {
+                source.trusted = source.trusted.wrapping_add(1);
+                // A gateway that has not heard of this must store no more bad records, or their doubt would count as ended.
+                let errors = source.errors;
+                self.altered(errors);
+            }
             if given
                 .iter()
                 .all(|it| matches!(it, SqlOption::KeyValue { key, .. } if OF_TABLE.contains(&&*identifier(key))))
