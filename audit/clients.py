@@ -129,7 +129,7 @@ class Clients:
             used = self.rng.choice([1, seq - 1, self.rng.randrange(1, seq)])
             status, reply = await self.post(producer, used, "doses", stray)
             is_refused = status == 409 and reply["error"]["code"] == "seq_taken"
-            right = is_refused or (1 < used < seq - 64 and status == 200 and reply["duplicate"] and reply["unverified"])
+            right = is_refused or (64 < used < seq - 64 and status == 200 and reply["duplicate"] and reply["unverified"])
         else:
             right = True
         if not right:

@@ -1099,6 +1099,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5100](5100-faults-of-whole-machines-that-last.md) Faults of whole machines that last
 - [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
 - [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value
+- [5030](5030-a-replay-that-ends-unproven-fails.md) A replay that ends unproven fails
+- [5031](5031-a-reader-outlived-the-end-of-a-doubt.md) A reader outlived the end of a doubt
 - [5060](5060-a-leap-pins-the-store.md) A leap pins the store, and one command replays it with the right times
 - [5061](5061-an-expiry-changes-after-a-checkpoint.md) An expiry changes only after a checkpoint
 - [5120](5120-guards-before-the-engine-changes.md) Six guards, before the engine changes

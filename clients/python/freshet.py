@@ -9,10 +9,12 @@ import itertools
 import json
 import logging
 import multiprocessing
+import multiprocessing.util
 import os
 import queue
 import random
 import re
+import sys
 import threading
 import time
 import uuid
@@ -269,6 +271,8 @@ class Producer:
         # A number that no earlier run has used, since this one has stored the batch before it.
         self._unused_seq = 0
         self._hash, self._hash_seq = hash, seq
+        # While the last acknowledgement is unverified, this would fail the process at its exit.
+        self._unproven: multiprocessing.util.Finalize | None = None
         # After a fork, only the process that takes this lock first may replay.
         self._replay_claim = None
         self._client, self._turn = client, threading.Lock()
@@ -287,6 +291,9 @@ class Producer:
         A replay is compared by the `digest`, if the batch has one, and otherwise by its table and its rows."""
         batch = (table, delete, "".join(_dumps(row) + "\n" for row in rows).encode(), digest)
         with self._turn:
+            if self.hash is None:
+                # The program may have moved `seq`, and then no later batch vouches for the earlier ones.
+                self._finish()
             if claim := self._replay_claim:
                 self._may_replay, self._replay_claim = self._may_replay and claim.acquire(False), None
             if self._in_doubt is None:
@@ -298,18 +305,41 @@ class Producer:
                 proof["replay"] = self.hash or ""
             try:
                 ack = self._persist(batch, proof, batch[2], _NDJSON)
-            except Error:
+            except Error as error:
+                if error.code == "seq_taken":
+                    self._set_unproven(False)
                 if not (ack := self._in_doubt and self._ask_if_stored(batch)):
                     raise
             if not ack["duplicate"] or self.seq == self._unused_seq:
                 self._unused_seq = self.seq + 1
             self.seq, self._in_doubt = self.seq + 1, None
             self._hash, self._hash_seq = ack.get("hash"), self.seq
+            self._set_unproven(ack.get("unverified", False))
         if "warning" in ack:
             _warn_once(table, ack["warning"])
         if "late_rows" in ack:
             _warn_once(table, f"some rows were {_LATE}")
         return ack
+
+    def finish(self) -> None:
+        """Fails if a replay ends among batches that were too old to be compared, since other rows may have their numbers.
+
+        A process that ends so without this call exits with the status 1."""
+        with self._turn:
+            self._finish()
+
+    def _finish(self) -> None:
+        if self._unproven:
+            self._set_unproven(False)
+            raise _unproven_replay(self.name)
+
+    def _set_unproven(self, is_unproven: bool) -> None:
+        if self._unproven:
+            self._unproven.cancel()
+        self._unproven = None
+        if is_unproven:
+            # Unlike `atexit`, this also runs in a child of `multiprocessing`. The priority puts it after the library's own.
+            self._unproven = multiprocessing.util.Finalize(None, _exit_unproven, (self.name,), exitpriority=-1000)
 
     def _ask_if_stored(self, batch: _Batch) -> dict | None:
         """A request without a format is a duplicate if the batch with its id is stored, and is otherwise refused."""
@@ -349,6 +379,20 @@ class Producer:
     def _rename(self) -> None:
         """Leaves the random name to the copy of this process that shares it."""
         self.name, self.seq, self._in_doubt = uuid.uuid4().hex, 1, None
+
+
+def _unproven_replay(name: str) -> Error:
+    message = f'The replay of "{name}" ends unproven, so its rows may not be stored.'
+    return Error("replay_unproven", message, "Replay up to the producer's newest batches, or send new rows under a new name.")
+
+
+def _exit_unproven(name: str) -> None:
+    """An exception would not change the status of a process that is exiting."""
+    try:
+        print(f"freshet: {_unproven_replay(name)}", file=sys.stderr, flush=True)
+        sys.stdout.flush()
+    finally:
+        os._exit(1)
 
 
 _PRODUCERS: weakref.WeakSet[Producer] = weakref.WeakSet()

@@ -264,6 +264,22 @@ export class Client {
   }
 }
 
+function unprovenReplay(name: string): FreshetError {
+  const hint = "Replay up to the producer's newest batches, or send new rows under a new name.";
+  return new FreshetError("replay_unproven", `The replay of "${name}" ends unproven, so its rows may not be stored.`, hint);
+}
+
+/** The producers whose last acknowledgement is unverified. A process that ends with any has failed. */
+const unproven = new Set<Producer>();
+/** A browser has none. */
+const host = (globalThis as { process?: { exitCode?: unknown; on?(event: "exit", listener: () => void): unknown } }).process;
+host?.on?.("exit", () => {
+  for (const { message, hint } of [...unproven].map(({ name }) => unprovenReplay(name))) {
+    console.error(`freshet: ${message} ${hint}`);
+    host.exitCode ||= 1;
+  }
+});
+
 /** Sends one batch at a time, in the order of the calls. */
 export class Producer {
   #turn: Promise<unknown> = Promise.resolve();
@@ -317,6 +333,15 @@ export class Producer {
     return ack;
   }
 
+  /**
+   * Fails if a replay ends among batches that were too old to be compared, since other rows may have their numbers.
+   * A process that ends so without this call exits with the status 1.
+   */
+  async finish(): Promise<void> {
+    await this.#turn;
+    if (unproven.delete(this)) throw unprovenReplay(this.name);
+  }
+
   #warnOnce(warning: string): void {
     if (this.#warnings.has(warning)) return;
     if (this.#warnings.size === WARNINGS_MAX) this.#warnings.clear();
@@ -351,10 +376,13 @@ export class Producer {
     if (this.#inDoubt !== null && this.#inDoubt !== batch) {
       throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
     }
+    // The program may have moved `seq`, and then no later batch vouches for the earlier ones.
+    if (this.hash === undefined && unproven.delete(this)) throw unprovenReplay(this.name);
     if (this.#inDoubt === null) this.#batchId = randomId();
     const replays = this.#isNamed && this.seq !== this.#unusedSeq;
     const proof = { ...(digest !== undefined && { digest }), ...(replays && { replay: this.hash ?? "" }) };
     const ack = await this.#persist(path, batch, proof, body, NDJSON).catch(async (refused) => {
+      if (refused instanceof FreshetError && refused.code === "seq_taken") unproven.delete(this);
       // A request without a format is a duplicate if the batch with its id is stored, and is otherwise refused.
       const stored = this.#inDoubt && (await this.#persist(path, batch, {}, "", "application/octet-stream").catch(() => null));
       if (!stored) throw refused;
@@ -363,6 +391,8 @@ export class Producer {
     if (!ack.duplicate || this.seq === this.#unusedSeq) this.#unusedSeq = this.seq + 1;
     [this.seq, this.#inDoubt] = [this.seq + 1, null];
     this.#hash = { seq: this.seq, hash: ack.hash };
+    if (ack.unverified) unproven.add(this);
+    else unproven.delete(this);
     return ack;
   }
 

@@ -83,6 +83,9 @@ pub struct Ack {
     pub late_rows: u64,
     /// Whether the cluster already had this batch, from an earlier attempt.
     pub duplicate: bool,
+    /// Whether the stored batch was too old to be compared, so that only [`Producer::finish`] tells if it is this one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unverified: bool,
     /// The producer's running hash, by which a replay proves itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,
@@ -150,20 +153,31 @@ pub struct Producer {
     batch_id: u64,
     /// The running hash, until the producer has stored a batch itself. It is empty at first.
     replay: Option<String>,
+    /// Whether the last acknowledgement of a replay was unverified.
+    is_unproven: bool,
     pub(crate) is_of_load: bool,
 }
 
 impl Producer {
     /// A producer that starts at batch 1. If the name was used before, the batches that were already stored under it
     /// are answered as duplicates, so an interrupted run can be repeated from its start. It stores nothing more unless
-    /// they are the same.
+    /// they are the same. End such a run with [`Producer::finish`].
     pub fn new(client: Client, name: impl Into<String>) -> Producer {
         let (name, replay) = (name.into(), Some(String::new()));
-        Producer { client, name, next_seq: 1, in_doubt: None, batch_id: 0, replay, is_of_load: false }
+        Producer {
+            client,
+            name,
+            next_seq: 1,
+            in_doubt: None,
+            batch_id: 0,
+            replay,
+            is_unproven: false,
+            is_of_load: false,
+        }
     }
 
     /// A producer whose name is never used for other rows, since it is random or a digest of them. So it needs no running
-    /// hash, and its table may be renamed. The cluster still compares its first batch and its recent ones.
+    /// hash, and its table may be renamed. The cluster still compares its first batches and its recent ones.
     pub fn of_load(client: Client, name: impl Into<String>) -> Producer {
         Producer { replay: None, is_of_load: true, ..Producer::new(client, name) }
     }
@@ -178,7 +192,7 @@ impl Producer {
             let refusal = Refusal { code: "in_doubt".into(), message, hint, ..Refusal::default() };
             return Err(Error::Refused { status: 409, refusal });
         }
-        let Producer { client, name, next_seq, in_doubt, batch_id, replay, is_of_load } = self;
+        let Producer { client, name, next_seq, in_doubt, batch_id, replay, is_unproven, is_of_load } = self;
         let was_in_doubt = in_doubt.replace(batch.clone()).is_some();
         if !was_in_doubt {
             *batch_id = rand::random_range(1..1 << 63);
@@ -199,9 +213,21 @@ impl Producer {
         *in_doubt = None;
         if let Ok(ack) = &outcome {
             *next_seq += 1;
+            *is_unproven = ack.unverified && replay.is_some();
             *replay = (ack.duplicate && replay.is_some()).then(|| ack.hash.clone().unwrap_or_default());
         }
         outcome
+    }
+
+    /// Fails if a replay ends among batches that were too old to be compared, since other rows may have their numbers.
+    pub fn finish(self) -> Result<(), Error> {
+        if !self.is_unproven {
+            return Ok(());
+        }
+        let message = format!("the replay of \"{}\" ends unproven, so its rows may not be stored", self.name);
+        let hint = Some("Replay up to the producer's newest batches, or send new rows under a new name.".into());
+        let refusal = Refusal { code: "replay_unproven".into(), message, hint, ..Refusal::default() };
+        Err(Error::Refused { status: 409, refusal })
     }
 
     /// Whether the last batch has failed in such a way that it may have been stored all the same.

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// So many of a producer's newest batches can be judged one by one. Each takes eight bytes for as long as the cluster lives.
-pub const RECENT_BATCHES: usize = 64;
+/// So many of a producer's first batches can be judged one by one, and so many of its newest. Each takes eight bytes for as
+/// long as the cluster lives.
+const JUDGED_BATCHES: usize = 64;
 
 /// What a numbered batch shows of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,9 +64,10 @@ pub struct HashedBatch {
 pub struct Hashes {
     /// So many batches came before the first with a hash, as under an earlier format. The running hash after them is 0.
     unhashed: u64,
-    /// After the first batch with a hash. Two programs that share a name usually differ there.
-    first: u64,
-    /// After each of the [`RECENT_BATCHES`], and the one before them. The newest comes first.
+    /// After each of the first [`JUDGED_BATCHES`] with a hash, once it is no longer recent. A program that shares another's
+    /// name begins there, perhaps with the same opening batch, or with several in flight.
+    first: Vec<u64>,
+    /// After each of the newest [`JUDGED_BATCHES`], and the one before them. The newest comes first.
     recent: VecDeque<u64>,
     /// The number of the newest batch.
     last: u64,
@@ -74,17 +76,19 @@ pub struct Hashes {
 impl Hashes {
     /// Those of a producer that has stored so many batches without any.
     pub fn after_unhashed(unhashed: u64) -> Hashes {
-        Hashes { unhashed, first: 0, recent: VecDeque::new(), last: unhashed }
+        Hashes { unhashed, first: Vec::new(), recent: VecDeque::new(), last: unhashed }
     }
 
     pub fn push(&mut self, seq: u64, hash: u64) {
         if seq != self.last + 1 {
             *self = Hashes::after_unhashed(seq - 1);
         }
-        if self.recent.is_empty() {
-            self.first = hash;
+        if self.recent.len() > JUDGED_BATCHES
+            && let Some(oldest) = self.recent.pop_back()
+            && self.first.len() < JUDGED_BATCHES
+        {
+            self.first.push(oldest);
         }
-        self.recent.truncate(RECENT_BATCHES);
         self.recent.reserve_exact(1);
         self.recent.push_front(hash);
         self.last = seq;
@@ -92,10 +96,9 @@ impl Hashes {
 
     fn after(&self, seq: u64) -> Option<u64> {
         let age = usize::try_from(self.last.checked_sub(seq)?).ok()?;
-        match seq.checked_sub(self.unhashed)? {
+        match usize::try_from(seq.checked_sub(self.unhashed)?).ok()? {
             0 => Some(0),
-            1 => Some(self.first),
-            _ => self.recent.get(age).copied(),
+            count => self.first.get(count - 1).or(self.recent.get(age)).copied(),
         }
     }
 
@@ -141,10 +144,10 @@ mod tests {
 
     #[test]
     fn a_replay_stores_something_only_if_all_its_earlier_batches_are_the_stored_ones() {
-        for (unhashed, length) in [(0, 1), (0, 2), (0, 65), (0, 66), (0, 67), (0, 200), (7, 1), (7, 200)] {
+        for (unhashed, length) in [(0, 1), (0, 2), (0, 65), (0, 66), (0, 129), (0, 130), (0, 200), (7, 1), (7, 200)] {
             let (mut stored, digests) = (Hashes::after_unhashed(unhashed), vec![5; length + 1]);
             assert_eq!(run(&mut stored, unhashed + 1, None, &digests[..length]), vec![Likeness::New; length]);
-            assert!(stored.recent.len() <= RECENT_BATCHES + 1);
+            assert!(stored.recent.len() <= JUDGED_BATCHES + 1 && stored.first.len() <= JUDGED_BATCHES);
             let replay = |digests: &[u64]| run(&mut stored.clone(), unhashed + 1, None, digests);
             assert!(replay(&digests).ends_with(&[Likeness::Same, Likeness::New]));
             for at in 0..length {
@@ -153,22 +156,25 @@ mod tests {
                 let found = replay(&others);
                 assert_eq!(found.last(), Some(&Likeness::Other), "{at} of {length}");
                 assert!(!found.contains(&Likeness::New) && !found[at..].contains(&Likeness::Same), "{at} of {length}");
-                assert!(found.len() == at + 1 || at > 0 && at < length - RECENT_BATCHES, "{at} of {length}");
+                assert!(
+                    found.len() == at + 1 || at >= JUDGED_BATCHES && at < length - JUDGED_BATCHES,
+                    "{at} of {length}"
+                );
             }
         }
     }
 
     #[test]
     fn a_replay_that_starts_at_an_old_batch_needs_the_hash_before_it() {
-        let (mut log, digests) = (Hashes::after_unhashed(0), Vec::from_iter(1..=101));
-        run(&mut log, 1, None, &digests[..10]);
-        let saved = log.after(10);
-        run(&mut log, 11, saved, &digests[10..100]);
+        let (mut log, digests) = (Hashes::after_unhashed(0), Vec::from_iter(1..=201));
+        run(&mut log, 1, None, &digests[..110]);
+        let saved = log.after(110);
+        run(&mut log, 111, saved, &digests[110..200]);
         let end =
             |start: u64, after| run(&mut log.clone(), start, after, &digests[start as usize - 1..]).pop().unwrap();
-        assert_eq!([end(11, None), end(36, None)], [Likeness::Unknown; 2]);
-        assert_eq!([end(11, saved), end(37, None), end(101, None)], [Likeness::New; 3]);
-        assert_eq!([end(12, saved), end(101, saved)], [Likeness::Other; 2]);
+        assert_eq!([end(111, None), end(136, None)], [Likeness::Unknown; 2]);
+        assert_eq!([end(111, saved), end(137, None), end(201, None)], [Likeness::New; 3]);
+        assert_eq!([end(112, saved), end(201, saved)], [Likeness::Other; 2]);
     }
 
     #[test]

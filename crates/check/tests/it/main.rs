@@ -63,7 +63,9 @@ fn faultless() -> Vec<History> {
         changes.iter().for_each(|change| new.apply(change));
         for ((producer, history), change) in (0..).zip(&mut histories).zip(&changes) {
             let (began_ms, rows) = (producer * 3_600_000 + epoch * 200, change.rows().len() as u64);
-            let ack = |duplicate| Answer::Ack(Ack { epoch, rows, late_rows: 0, duplicate, hash: None, warning: None });
+            let ack = |duplicate| {
+                Answer::Ack(Ack { epoch, rows, late_rows: 0, duplicate, unverified: false, hash: None, warning: None })
+            };
             history.producers[0].push(Sent {
                 producer,
                 seq: epoch,
@@ -134,8 +136,15 @@ fn rows_that_are_lost_or_extra_or_in_another_epoch_are_caught() {
 
 #[test]
 fn false_acknowledgements_are_caught() {
-    let fresh =
-        Some(Answer::Ack(Ack { epoch: 99, rows: 1, late_rows: 0, duplicate: false, hash: None, warning: None }));
+    let fresh = Some(Answer::Ack(Ack {
+        epoch: 99,
+        rows: 1,
+        late_rows: 0,
+        duplicate: false,
+        unverified: false,
+        hash: None,
+        warning: None,
+    }));
     assert_eq!(broken(|it| payment(it).repeat = fresh.clone()), [Idempotent]);
     assert_eq!(broken(|it| payment(it).stale_repeat = fresh.clone()), [Idempotent]);
     assert_eq!(broken(|it| payment(it).spoiled = fresh.clone()), [Refused]);

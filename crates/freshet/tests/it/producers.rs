@@ -347,14 +347,14 @@ def run(producer, ids):
     return codes
 def count():
     return len(client.sql("TABLE py", client.producer().send("py", [])["epoch"]))
-first, start, rest = client.producer("py"), [1, 1, "bad", 1], [1] * 70
+first, start, rest = client.producer("py"), [*[1] * 66, "bad", 1], [1] * 70
 assert run(first, start) == {400}
 saved = first.seq, first.hash
 assert not run(first, rest)
-assert run(client.producer("py"), [1, 1, 2, 1, *rest, 3]) == {"seq_taken"} and count() == 73
-assert run(client.producer("py", saved[0]), [*rest[:2], 3]) == {"replay_unproven"} and count() == 73
-assert run(client.producer("py"), [*start, *rest, 3]) == {400} and count() == 74
-assert not run(client.producer("py", *saved), [*rest, 3, 4]) and count() == 75
+assert run(client.producer("py"), [*start[:66], 2, 1, *rest, 3]) == {"seq_taken"} and count() == 137
+assert run(client.producer("py", saved[0]), [*rest[:2], 3]) == {"replay_unproven"} and count() == 137
+assert run(client.producer("py"), [*start, *rest, 3]) == {400} and count() == 138
+assert not run(client.producer("py", *saved), [*rest, 3, 4]) and count() == 139
 assert [client.producer("py2").send("py", [{"id": id}], digest="a")["duplicate"] for id in (5, 6)] == [False, True]"#;
     let typescript = r#"
 const client = new freshet.Client([gateway]);
@@ -365,14 +365,14 @@ const run = async (producer, ids, expected, rows) => {
   const { epoch } = await client.producer().send("ts", []);
   assert.deepEqual([[...codes], (await client.sql("TABLE ts", epoch)).length], [expected, rows]);
 };
-const [first, start, rest] = [client.producer("ts"), [1, 1, "bad", 1], Array(70).fill(1)];
-await run(first, start, [400], 3);
+const [first, start, rest] = [client.producer("ts"), [...Array(66).fill(1), "bad", 1], Array(70).fill(1)];
+await run(first, start, [400], 67);
 const saved = [first.seq, first.hash];
-await run(first, rest, [], 73);
-await run(client.producer("ts"), [1, 1, 2, 1, ...rest, 3], ["seq_taken"], 73);
-await run(client.producer("ts", saved[0]), [1, 1, 3], ["replay_unproven"], 73);
-await run(client.producer("ts"), [...start, ...rest, 3], [400], 74);
-await run(client.producer("ts", ...saved), [...rest, 3, 4], [], 75);
+await run(first, rest, [], 137);
+await run(client.producer("ts"), [...start.slice(0, 66), 2, 1, ...rest, 3], ["seq_taken"], 137);
+await run(client.producer("ts", saved[0]), [1, 1, 3], ["replay_unproven"], 137);
+await run(client.producer("ts"), [...start, ...rest, 3], [400], 138);
+await run(client.producer("ts", ...saved), [...rest, 3, 4], [], 139);
 for (const id of [5, 6]) assert.equal((await client.producer("ts2").send("ts", [{ id }], { digest: "a" })).duplicate, id === 6);"#;
     run_in_both(python, typescript).await;
 }
@@ -381,17 +381,19 @@ for (const id of [5, 6]) assert.equal((await client.producer("ts2").send("ts", [
 async fn the_rust_producer_proves_its_replay() {
     let (_directory, cluster) = cluster(|layout| layout).await;
     cluster.client().sql("CREATE TABLE t (id INT)").await.unwrap();
-    let run = async |second: usize, batches: usize| {
+    let run = async |old: usize, batches: usize| {
         let mut producer = Producer::new(cluster.client(), "p");
         for at in 0..batches {
-            producer.send(&Batch::new("t", Format::Csv, format!("id\n{}", if at == 1 { second } else { 1 }))).await?;
+            producer.send(&Batch::new("t", Format::Csv, format!("id\n{}", if at == 64 { old } else { 1 }))).await?;
         }
-        Ok::<_, Error>(())
+        producer.finish()
     };
-    run(1, 70).await.unwrap();
-    assert!(matches!(run(2, 72).await, Err(Error::Refused { refusal, .. }) if refusal.code == "seq_taken"));
-    run(1, 71).await.unwrap();
-    until_rows(&cluster, "SELECT count(*), max(id) FROM t", json!([[71, 1]])).await;
+    run(1, 130).await.unwrap();
+    for (batches, code) in [(65, "replay_unproven"), (132, "seq_taken")] {
+        assert!(matches!(run(2, batches).await, Err(Error::Refused { refusal, .. }) if refusal.code == code));
+    }
+    run(1, 131).await.unwrap();
+    until_rows(&cluster, "SELECT count(*), max(id) FROM t", json!([[131, 1]])).await;
 }
 
 #[tokio::test]

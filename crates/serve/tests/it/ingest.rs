@@ -38,28 +38,30 @@ async fn a_used_number_is_a_duplicate_only_for_the_batch_that_has_it() {
         let word = ["unverified", "duplicate"].into_iter().find(|word| reply[word] == true).unwrap_or("new");
         reply["error"]["code"].as_str().unwrap_or(word).to_owned()
     };
-    for seq in 1..=67 {
+    for seq in 1..=130 {
         assert_eq!(send(&format!("t/rows?seq={seq}&batch={seq}"), &seq.to_string()).await, "new");
     }
     for (path, id, expected) in [
         ("t/rows?seq=1", "1", "duplicate"),
         ("t/rows?seq=1", "0", "seq_taken"),
-        ("t/rows?seq=2", "2", "unverified"),
-        ("t/rows?seq=2&batch=7", "2", "seq_taken"),
-        ("t/rows?seq=4", "4", "duplicate"),
-        ("t/rows?seq=4", "0", "seq_taken"),
-        ("u/rows?seq=4", "4", "seq_taken"),
-        ("t/rows?seq=4&op=delete", "4", "seq_taken"),
-        ("t/rows?seq=4&default.n=1", "4", "seq_taken"),
-        ("none/rows?seq=4", "4", "undefined_table"),
-        ("t/rows?seq=67&batch=67", "0", "duplicate"),
-        ("t/rows?seq=67&batch=7", "67", "seq_taken"),
-        ("t/rows?seq=67&batch=7&replay=", "67", "duplicate"),
-        ("t/rows?seq=68&replay=abc", "68", "seq_taken"),
-        ("t/rows?seq=68&digest=lines+1-9", "68", "new"),
-        ("u/rows?seq=68&digest=lines+1-9", "0", "duplicate"),
-        ("t/rows?seq=68&digest=lines+1-8", "68", "seq_taken"),
-        ("t/rows?seq=4&replay=", "4", "replay_unproven"),
+        ("t/rows?seq=64", "64", "duplicate"),
+        ("t/rows?seq=64", "0", "seq_taken"),
+        ("t/rows?seq=65", "65", "unverified"),
+        ("t/rows?seq=65&batch=7", "65", "seq_taken"),
+        ("t/rows?seq=67", "67", "duplicate"),
+        ("t/rows?seq=67", "0", "seq_taken"),
+        ("u/rows?seq=67", "67", "seq_taken"),
+        ("t/rows?seq=67&op=delete", "67", "seq_taken"),
+        ("t/rows?seq=67&default.n=1", "67", "seq_taken"),
+        ("none/rows?seq=67", "67", "undefined_table"),
+        ("t/rows?seq=130&batch=130", "0", "duplicate"),
+        ("t/rows?seq=130&batch=7", "130", "seq_taken"),
+        ("t/rows?seq=130&batch=7&replay=", "130", "duplicate"),
+        ("t/rows?seq=131&replay=abc", "131", "seq_taken"),
+        ("t/rows?seq=131&digest=lines+1-9", "131", "new"),
+        ("u/rows?seq=131&digest=lines+1-9", "0", "duplicate"),
+        ("t/rows?seq=131&digest=lines+1-8", "131", "seq_taken"),
+        ("t/rows?seq=67&replay=", "67", "replay_unproven"),
     ] {
         assert_eq!(send(path, id).await, expected, "{path} with {id}");
     }
