@@ -1087,6 +1087,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions
 - [5020](5020-five-ways-to-misread-a-kafka-record.md) Five ways to misread a Kafka record
 - [5040](5040-an-insert-of-an-existing-key-fails.md) An `INSERT` of an existing key fails
+- [5050](5050-testing-the-check-of-inserted-keys.md) Testing the check of inserted keys
 - [5000](5000-format-5.md) Format 5, and an import from three formats
 - [5001](5001-what-an-import-cannot-mend.md) What an import can't mend, it refuses
 - [5002](5002-a-query-reads-the-padding-too.md) A query reads a `bpchar`'s padding, as its view does

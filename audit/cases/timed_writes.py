@@ -4,7 +4,7 @@ import time
 from contextlib import suppress
 
 import psycopg
-from rig import CONTROL, Cluster, bug, main, until
+from rig import CONTROL, PATIENCE, Cluster, bug, main, until
 
 UNIQUE_READINGS = "CREATE TABLE t (sensor INT, at TIMESTAMPTZ DEFAULT now(), n INT, PRIMARY KEY (sensor, at))"
 READINGS = f"{UNIQUE_READINGS} WITH (on_conflict = 'replace')"
@@ -100,13 +100,21 @@ def undone_copy_forbids_delete():
 
 @bug
 def stamped_insert_waits_for_workers():
-    """An INSERT that replaces a whole row needs no worker. With the time in its key it gets no answer while the worker is down."""
+    """An INSERT that replaces a whole row needs no worker. With the time in its key it gets no answer while the worker is down.
+    Only one whose keys all have the very microsecond may wait for the worker."""
     with Cluster(workers=1) as c:
-        c.run(READINGS)
+        c.run(f"{READINGS}; CREATE TABLE rounded (at TIMESTAMPTZ(3) DEFAULT now() PRIMARY KEY) WITH (on_conflict = 'replace')")
         c.kill("w1")
-        at = "'2020-01-01'" if CONTROL else "date_trunc('second', now())"
-        status, reply = c.sql(f"INSERT INTO t VALUES (1, {at}, 1)", timeout=20)
-        return status != 200, f"the status is {status}: {reply}"
+        timed = ["t VALUES (1, date_trunc('second', now()), 1)", "t VALUES (2, DEFAULT, 2), (3, '2020-01-01', 3)", "rounded VALUES (DEFAULT)"]
+        for rows in ["t VALUES (1, '2020-01-01', 1), (2, '2020-01-01', 2), (3, '2020-01-01', 3)"] if CONTROL else timed:
+            status, reply = c.sql(f"INSERT INTO {rows}", timeout=20)
+            if status != 200:
+                return True, f"the status of {rows} is {status}: {reply}"
+        c.start("w1")
+        assert c.settles(PATIENCE), "the worker did not come back"
+        c.run("INSERT INTO t VALUES (4, DEFAULT, 4)", timeout=PATIENCE)
+        kept = c.run("SELECT n FROM t ORDER BY n", timeout=PATIENCE)
+        return kept != [[1], [2], [3], [4]], f"the table has {kept}"
 
 
 @bug

@@ -45,8 +45,10 @@ pub struct Write {
     pub omitted: Vec<usize>,
     /// The columns for which the caller must compute the default, since it is random and the rows are those of a query.
     pub random: Vec<usize>,
-    /// The columns of the key that a plain `INSERT` leaves to a default of the time, in any of its rows.
+    /// The columns of the key that a plain `INSERT` leaves to a default of the time, in all of its rows.
     pub stamped: Vec<usize>,
+    /// Those that it leaves to such a default in only some of its rows.
+    pub partly_stamped: Vec<usize>,
     /// What the defaults read as `now()`.
     pub now: Timestamp,
 }

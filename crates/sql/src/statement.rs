@@ -49,7 +49,8 @@ fn certain_set_configs(syntax: &Syntax) -> usize {
 
 fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
-    let write = |((table, rel, mut row), Insertion { is_plain_insert, order, omitted, random, stamped }), operation| {
+    let write = |((table, rel, mut row), insertion), operation| {
+        let Insertion { is_plain_insert, order, omitted, random, stamped, partly_stamped } = insertion;
         let repeated_keys = match (syntax, order) {
             (Syntax::Insert(insert), _) if updates_on_conflict(insert) => RepeatedKeys::Refused,
             (_, Some(order)) => RepeatedKeys::ByOrder(by_columns(order, &mut row)),
@@ -66,6 +67,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             omitted,
             random,
             stamped,
+            partly_stamped,
             now,
         }))
     };

@@ -62,6 +62,7 @@ impl Session {
             omitted: Vec::new(),
             random: Vec::new(),
             stamped: Vec::new(),
+            partly_stamped: Vec::new(),
             now: Default::default(),
         };
         self.write_later(running, &after, write, Some(batches)).await.map(drop).map_err(|error| match error.sqlstate {

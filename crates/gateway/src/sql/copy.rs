@@ -82,6 +82,7 @@ impl Session {
             omitted: omitted.map(|(at, _)| at).collect(),
             random: Vec::new(),
             stamped: table.stamped_key_columns().filter(|at| !columns.contains(&table.columns[*at])).collect(),
+            partly_stamped: Vec::new(),
             now,
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;

@@ -420,7 +420,7 @@ impl Session {
         // Transactions may have one `now()`, and the next attempt has another.
         let is_stamped = has_stamped_keys(&schema.catalog().tables[&id], write);
         let absent = if is_stamped { Expected::Absent } else { Expected::New };
-        let epoch = match self.held_reply.filter(|_| !is_stamped) {
+        let epoch = match self.held_reply {
             Some(reply) => {
                 let step = self.transaction.steps.len();
                 self.transaction.put_off.push(PutOff { reply, step, table: id, keys: keys.clone() });

@@ -49,15 +49,16 @@ impl Spares {
     }
 }
 
-/// Whether the write's keys have the very microsecond of `now()`, so that another attempt would have other keys.
+/// Whether all of the write's keys have the very microsecond of `now()`, so that another attempt would have other keys.
 pub(super) fn has_stamped_keys(table: &Table, write: &Write) -> bool {
     key_flows(table, write, Flow::microsecond_apart()).iter().any(|flow| matches!(flow, Flow::Differs(_)))
 }
 
 /// What the columns of the key make of this `now()`.
 fn key_flows(table: &Table, write: &Write, now: Flow) -> Vec<Flow> {
-    let of_default = |at| Flow::of(&table.constraints.defaults[at].expr, std::slice::from_ref(&now));
+    let of_default = |at: &usize| Flow::of(&table.constraints.defaults[at].expr, std::slice::from_ref(&now));
     let mut flows = Vec::from_iter(write.stamped.iter().map(of_default));
+    flows.extend(write.partly_stamped.iter().filter(|at| of_default(at).moves()).map(|_| Flow::MayDiffer));
     if reads_now(&write.plan) {
         let columns = Uses::of(&write.plan, &now, &Columns::new()).columns;
         flows.extend(table.key.iter().flatten().map(|at| columns[*at].clone()));

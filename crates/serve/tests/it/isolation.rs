@@ -203,7 +203,8 @@ async fn default_now_overwrites_other_inserts() {
     )
     .await;
     for table in ["exact", "rounded"] {
-        let insert = format!("INSERT INTO {table} (n) VALUES (1)");
+        // It gives every column, since one that is left out is refused for that alone.
+        let insert = format!("INSERT INTO {table} VALUES (DEFAULT, 1)");
         one.run(&format!("BEGIN; {insert}; SAVEPOINT s")).await;
         assert_eq!(one.copy(&format!("{table} (n)"), "2\n").await, "23505");
         one.gets(&format!("ROLLBACK TO s; {insert}"), "23505").await;

@@ -248,17 +248,44 @@ async fn default_statement_timestamp_upserts_share_a_key() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_gateways_give_out_one_microsecond() {
-    let scene =
-        Scene::start("CREATE TABLE t (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace')")
-            .await;
+    let scene = Scene::start(
+        "CREATE TABLE replacing (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace');
+         CREATE TABLE refusing (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT)",
+    )
+    .await;
     let (one, other) = (scene.administrator().await, scene.administrator().await);
-    for value in ["DEFAULT", "now()"] {
-        let insert = format!("INSERT INTO t VALUES ({value}, 1)");
-        for (before, after) in [("", &insert[..]), (&insert, "")] {
-            let time = one.ask(&format!("ROLLBACK; BEGIN; SELECT now(); {before}")).await;
-            other.run(&format!("INSERT INTO t VALUES ('{time}', 2)")).await;
-            one.gets(&format!("{after}; COMMIT"), "40001").await;
-            other.gets(&format!("SELECT n FROM t WHERE at = '{time}'"), "2").await;
+    for table in ["replacing", "refusing"] {
+        for value in ["DEFAULT", "now()"] {
+            let insert = format!("INSERT INTO {table} VALUES ({value}, 1)");
+            for (before, after) in [("", &insert[..]), (&insert, "")] {
+                let time = one.ask(&format!("ROLLBACK; BEGIN; SELECT now(); {before}")).await;
+                other.run(&format!("INSERT INTO {table} VALUES ('{time}', 2)")).await;
+                one.gets(&format!("{after}; COMMIT"), "40001").await;
+                other.gets(&format!("SELECT n FROM {table} WHERE at = '{time}'"), "2").await;
+            }
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_with_the_time_in_its_key_does_not_change_the_rule_for_the_statements_other_rows() {
+    let scene = Scene::start(
+        "CREATE TABLE replacing (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT) WITH (on_conflict = 'replace');
+         CREATE TABLE refusing (at TIMESTAMP PRIMARY KEY DEFAULT now(), n INT);
+         INSERT INTO replacing VALUES ('2020-01-01', 1); INSERT INTO refusing VALUES ('2020-01-01', 1)",
+    )
+    .await;
+    let link = scene.administrator().await;
+    for value in ["DEFAULT", "now()"] {
+        for (table, outcome) in [("replacing", ""), ("refusing", "23505")] {
+            let insert = format!("INSERT INTO {table} VALUES ('2020-01-01', 2), ({value}, 3)");
+            link.gets(&insert, outcome).await;
+            link.gets(&format!("BEGIN; {insert}"), outcome).await;
+            link.run("ROLLBACK").await;
+        }
+        link.run(&format!("BEGIN; INSERT INTO replacing VALUES ({value}, 4)")).await;
+        link.gets(&format!("INSERT INTO replacing VALUES ('2021-01-01', 5), ({value}, 6)"), "23505").await;
+        link.run("ROLLBACK").await;
+    }
+    link.gets("SELECT n FROM replacing ORDER BY at", "2 3 3").await;
 }

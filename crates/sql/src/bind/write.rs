@@ -36,6 +36,8 @@ pub struct Insertion {
     pub random: Vec<usize>,
     /// As [`crate::Write::stamped`].
     pub stamped: Vec<usize>,
+    /// As [`crate::Write::partly_stamped`].
+    pub partly_stamped: Vec<usize>,
 }
 
 /// Whether the statement says `ON CONFLICT DO UPDATE`.
@@ -108,12 +110,20 @@ impl<'a> Binder<'a> {
         }
         let is_omitted = |at: &usize| !targets.contains(at) && !table.is_generated(*at);
         let omitted = table.live_columns().map(|(at, _)| at).filter(is_omitted).collect();
-        let takes_default = |at: &usize| match (targets.iter().position(|it| it == at), &*source.body) {
-            (None, _) => true,
-            (Some(position), SetExpr::Values(values)) => values.rows.iter().any(|row| is_default(&row[position])),
-            _ => false,
-        };
-        let stamped = table.stamped_key_columns().filter(takes_default).collect();
+        let (mut stamped, mut partly_stamped) = (Vec::new(), Vec::new());
+        for at in table.stamped_key_columns() {
+            match (targets.iter().position(|it| *it == at), &*source.body) {
+                (None, _) => stamped.push(at),
+                (Some(position), SetExpr::Values(values)) => {
+                    match values.rows.iter().filter(|row| is_default(&row[position])).count() {
+                        0 => {}
+                        count if count == values.rows.len() => stamped.push(at),
+                        _ => partly_stamped.push(at),
+                    }
+                }
+                _ => {}
+            }
+        }
         targets.extend(drawn);
         let random = Vec::from_iter(all_random.filter(|at| !targets.contains(at)));
         refuse(insert.on.is_some() && !random.is_empty(), "ON CONFLICT after a query whose rows get a random default")?;
@@ -127,9 +137,16 @@ impl<'a> Binder<'a> {
         match &insert.on {
             None if replaces => Ok((
                 (id, rel, row),
-                Insertion { is_plain_insert, order: Some(order).filter(|_| !is_listed), omitted, random, stamped },
+                Insertion {
+                    is_plain_insert,
+                    order: Some(order).filter(|_| !is_listed),
+                    omitted,
+                    random,
+                    stamped,
+                    partly_stamped,
+                },
             )),
-            None => Ok(((id, rel, row), Insertion { is_plain_insert, random, ..Insertion::default() })),
+            None => Ok(((id, rel, row), Insertion { is_plain_insert, random, stamped, ..Insertion::default() })),
             Some(OnInsert::OnConflict(conflict)) => {
                 // The clause may read them through `excluded`.
                 for (at, formula) in &table.constraints.generated {
