@@ -1098,6 +1098,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5081](5081-a-webhooks-event-names-the-one-before-it.md) A webhook's event names the one before it
 - [5082](5082-a-stuck-gateway-kept-its-sink.md) A stuck gateway kept its sink
 - [5100](5100-faults-of-whole-machines-that-last.md) Faults of whole machines that last
+- [5101](5101-the-simulator-gets-costs.md) The simulator gets costs
 - [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
 - [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value
 - [5030](5030-a-replay-that-ends-unproven-fails.md) A replay that ends unproven fails

@@ -9,7 +9,7 @@ use freshet_protocol::TeamId;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Setup;
-use super::workload::{Duties, EVENT_BYTES, EVENTS_PER_CORE_MAX, TABLES};
+use super::workload::{Duties, EVENT_BYTES, EVENTS_PER_CORE_MAX, SAVE_MICROS_PER_BYTE, TABLES};
 
 /// Clones are handles on the same accounts.
 #[derive(Clone)]
@@ -65,6 +65,11 @@ impl Costs {
     /// What one more row of the table costs all its views.
     pub fn row_micros(&self, table: usize) -> f64 {
         TABLES[table].row_micros(self.fullness(table))
+    }
+
+    /// What it must cost to compute and to save one more row of the table, wherever that is done.
+    pub fn useful_row_micros(&self, table: usize) -> f64 {
+        self.row_micros(table) + SAVE_MICROS_PER_BYTE * EVENT_BYTES
     }
 
     /// Of all the table's views.

@@ -24,8 +24,8 @@ const MINUTE: Duration = Duration::from_secs(60);
 pub struct Figures {
     /// Of those that were shown.
     pub events_per_second: f64,
-    /// What those cost to compute once, of all that the machines could have computed. Fixed costs, checkpoints, moves,
-    /// replays and twins do not count.
+    /// What those cost to compute and to save once, of all that the machines could have done at their speeds. The fixed costs
+    /// of epochs, moves, replays and twins do not count.
     pub useful_share: f64,
     /// The share of the time in which the mean worker had a job.
     pub busy_share: f64,

@@ -39,7 +39,7 @@ pub struct Batch {
     pub offered: Instant,
     /// The epoch that has it, once it is acknowledged.
     epoch: Option<Epoch>,
-    /// When every gateway could show it, and what it had cost to compute once.
+    /// When every gateway could show it, and what it had cost to compute and to save once.
     pub shown: Option<(Instant, f64)>,
 }
 
@@ -141,7 +141,8 @@ impl<'a> Traffic<'a> {
             self.unshown.borrow_mut().retain(|number| {
                 let batch = &mut batches[*number];
                 if batch.epoch <= shown[batch.table] {
-                    batch.shown = Some((Instant::now(), f64::from(batch.rows) * self.costs.row_micros(batch.table)));
+                    batch.shown =
+                        Some((Instant::now(), f64::from(batch.rows) * self.costs.useful_row_micros(batch.table)));
                 }
                 batch.shown.is_none()
             });

@@ -10,9 +10,9 @@ use freshet_protocol::{TableId, TeamId, ViewId};
 /// An epoch has so many stages after that which reads its input, each behind a barrier.
 pub const STAGES: usize = 13;
 /// What an average event costs while there is no state.
-const EVENT_MICROS: f64 = 36.0;
+const EVENT_MICROS: f64 = 31.0;
 /// By the time that the state is full, an event costs this much more.
-const GROWTH: f64 = 0.8;
+const GROWTH: f64 = 0.85;
 /// The state is full after so many events for each core of the cluster. From then on as much expires as comes.
 pub const EVENTS_PER_CORE_MAX: f64 = 1_300_000.0;
 /// What an event adds to the state.

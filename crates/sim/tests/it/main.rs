@@ -2,6 +2,7 @@
 //!
 //! With `--nocapture`, each seed prints its digests. Those of two runs must be the same, or a test could fail by chance.
 
+mod costs;
 mod lasting;
 
 use std::ops::Range;
