@@ -282,6 +282,34 @@ def sink_awaits_epoch_that_no_pool_has_shown():
 
 
 @bug
+def other_pool_revives_stopped_view():
+    """The other pool stops the view first, and builds it again by itself. The sink's pool stops it meanwhile, and that build succeeds."""
+    def rows():
+        return c.sql("SELECT id FROM alerts", timeout=60)[1].get("rows", [])
+
+    with Http() as hook, Cluster(workers=1) as c:
+        add_pools(c, "--memory", "32MiB", memory_of_b="32MiB")
+        send_alerts(c, hook, f"WITH (pool = 'a, b') AS {GREEDY}")
+        c.kill("a1")
+        c.run(f"INSERT INTO t VALUES (50, {TOO_MANY})")
+        assert until(lambda: "stopping a view" in c.log("c1"), 120)
+        until(lambda: "merging" in c.log("g1") and not any(pool["view_stops"] for pool in c.status()["pools"]), 10)
+        c.kill("b1"), c.start("a1")
+        assert until(lambda: c.log("c1").count("stopping a view") > 1 or have_sent(c, 1), 120)
+        resize(c, "b1", "1GiB")
+        c.start("b1")
+        assert c.settles(60)
+        c.run("INSERT INTO t VALUES (1, 1)")
+        until(lambda: [1] in rows(), 5)
+        shown = {id for [id] in rows()} | {2}
+        c.run("DELETE FROM t")
+        c.run("ALTER MATERIALIZED VIEW alerts RESUME CASCADE", timeout=90)
+        show_and_delete(c, 2)
+        enlarge_and_go_on(c, "a1")
+        return not shown <= set(ids_sent(hook)), f"a screen had {shown}; {evidence(c, hook)}"
+
+
+@bug
 def dead_pools_epochs_stay_in_memory():
     """A pool with a sink is away past its `max_lag`, and the coordinator grows with every batch."""
     def write(batches):

@@ -30,9 +30,8 @@ struct Sighting {
 /// How a team has come by a view.
 #[derive(Clone, Copy, Default)]
 struct Gain {
-    /// The version in which it last did, and how often it has.
+    /// The version in which it last did.
     since: CatalogVersion,
-    times: u32,
     still_has: bool,
 }
 
@@ -82,7 +81,7 @@ impl Sighting {
         if !team.is_fork() {
             let gain = self.gains.entry(team.clone()).or_default();
             if !std::mem::replace(&mut gain.still_has, has) && has {
-                (gain.since, gain.times) = (version, gain.times + 1);
+                gain.since = version;
             }
         }
         let gain = self.gains.get(&team.trunk()).copied().unwrap_or_default();
@@ -92,10 +91,6 @@ impl Sighting {
         let runs = stop.is_none() && !other.members.has_stopped_table(table);
         if runs && built >= gain.since && (has || other.state.dropped.iter().any(|(_, dropped)| *dropped == id)) {
             self.upto = self.upto.max(finished.min(self.until));
-        }
-        // A view that only one pool has stopped is built there again and again, which is no sign that it will be shown.
-        if built < gain.since && gain.times > 1 {
-            return;
         }
         // The fork that it has gone to may have yet to be adopted.
         self.goes_on |= has && (runs || stop.is_some_and(Failure::is_elsewhere));

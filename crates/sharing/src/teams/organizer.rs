@@ -272,7 +272,20 @@ impl<'a> Pool<'a> {
             let successor = self.statuses().find(|team| team.name == self.catalog.pools.teams.successor(fork));
             successor.is_some_and(|team| !team.is_building && !team.forked_views.iter().any(is_its_view))
         };
-        self.merge(forks.iter().filter(can_be_taken).cloned().collect()).filter(|step| self.is_ready_for(step))
+        let forks = forks.iter().filter(can_be_taken).filter(|fork| !self.would_revive_for_screens(fork));
+        self.merge(forks.cloned().collect()).filter(|step| self.is_ready_for(step))
+    }
+
+    /// Whether a merge would copy a stopped view from a pool that computes it for a sink of events. That pool could then not
+    /// tell whether screens will have the epochs that it fails in, so the view waits for `RESUME`.
+    fn would_revive_for_screens(&self, fork: &TeamId) -> bool {
+        let stopped = self.stopped_in(fork);
+        let mut others = self.status.teams.iter().map(|team| &team.name).filter(|team| team.pool() != self.name);
+        !stopped.is_empty()
+            && others.any(|team| {
+                let (shared, stopped_there) = (self.catalog.outlasting_views(team), self.stopped_in(team));
+                stopped.keys().any(|view| shared.contains(*view) && !stopped_there.contains_key(view))
+            })
     }
 
     /// With how long it must have been due.
