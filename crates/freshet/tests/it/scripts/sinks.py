@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -240,12 +241,20 @@ ALERTS = """SELECT id, n FROM t
     WHERE length(md5(repeat(md5(id::text), n)) || translate(repeat('a', -n), repeat('b', -n), '')) = 32 * n"""
 
 
+def run_patiently(cluster, statement):
+    """Beside a costly view, slow cores may hold a write back with 429, which applies nothing, and a backfill takes long."""
+    deadline = time.time() + rig.PATIENCE
+    while (reply := cluster.sql(statement, timeout=rig.PATIENCE))[0] == 429 and time.time() < deadline:
+        time.sleep(1)
+    assert reply[0] == 200, (statement, reply)
+
+
 def come_and_go(cluster, key):
     """One alert comes and goes, and another takes the place of the one before it. Returns the four events."""
-    cluster.run("INSERT INTO t VALUES (0, 1)")
-    cluster.run("DELETE FROM t WHERE id = 0")
-    cluster.run(f"INSERT INTO t VALUES ({key}, 1)")
-    cluster.run(f"DELETE FROM t WHERE id = {key - 1}")
+    run_patiently(cluster, "INSERT INTO t VALUES (0, 1)")
+    run_patiently(cluster, "DELETE FROM t WHERE id = 0")
+    run_patiently(cluster, f"INSERT INTO t VALUES ({key}, 1)")
+    run_patiently(cluster, f"DELETE FROM t WHERE id = {key - 1}")
     return [(None, (0, 1)), ((0, 1), None), (None, (key, 1)), ((key - 1, 1), None)]
 
 
@@ -260,15 +269,15 @@ def cluster_with_alerts():
 
 def replaced_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
-        cluster.run("INSERT INTO t SELECT generate_series(101, 4100), 12000")
+        run_patiently(cluster, "INSERT INTO t SELECT generate_series(101, 4100), 12000")
         assert until(lambda: cluster.forked() == {"alerts"}, 60)
         events = come_and_go(cluster, 2)
-        cluster.run("CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE n = 1 OR id = 101")
+        run_patiently(cluster, "CREATE OR REPLACE MATERIALIZED VIEW alerts AS SELECT id, n FROM t WHERE n = 1 OR id = 101")
         events += [(None, (101, 12000)), *come_and_go(cluster, 3)]
         assert have_sent(cluster, within=300), show_sinks(cluster)
         equal(taken(receiver, "s"), events)
 
-        cluster.run(f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}")
+        run_patiently(cluster, f"CREATE OR REPLACE MATERIALIZED VIEW alerts AS {ALERTS}")
         events = [((101, 12000), None), *come_and_go(cluster, 4)]
         assert have_sent(cluster, within=300), show_sinks(cluster)
         equal(taken(receiver, "s"), events)
@@ -278,15 +287,16 @@ def stopped_in_forks():
     with cluster_with_alerts() as (receiver, cluster):
         for key, waits_for_max_lag in ((2, True), (3, False)):
             rows = "101, -900000" if waits_for_max_lag else "generate_series(101, 200000), 12000"
-            cluster.run(f"INSERT INTO t SELECT {rows}")
+            run_patiently(cluster, f"INSERT INTO t SELECT {rows}")
             events = come_and_go(cluster, key)
-            cluster.run("DELETE FROM t WHERE id > 100")
+            run_patiently(cluster, "DELETE FROM t WHERE id > 100")
             assert until(lambda: any(fork["lag_ms"] > 2000 for fork in cluster.status()["forks"]), 60)
             assert not waits_for_max_lag or cluster.stop_spinners("alerts")
-            send(cluster, "ALTER MATERIALIZED VIEW alerts RESUME")
+            run_patiently(cluster, "ALTER MATERIALIZED VIEW alerts RESUME")
+            send(cluster)
             equal(sorted(taken(receiver, "s"), key=str), sorted(events[2:], key=str))
             comes_to(cluster, "s", "running", "was stopped at the epochs")
-            cluster.run("ALTER SINK s RESUME")
+            run_patiently(cluster, "ALTER SINK s RESUME")
 
 
 def postgres():
