@@ -1097,6 +1097,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5080](5080-a-fork-replays-what-a-sink-is-owed.md) A fork replays what a sink is owed
 - [5081](5081-a-webhooks-event-names-the-one-before-it.md) A webhook's event names the one before it
 - [5082](5082-a-stuck-gateway-kept-its-sink.md) A stuck gateway kept its sink
+- [5090](5090-another-pool-revived-a-sinks-view.md) Another pool revived a view that the sink's pool had stopped
+- [5091](5091-handovers-reset-a-sinks-timers.md) Handovers reset a sink's timers
 - [5100](5100-faults-of-whole-machines-that-last.md) Faults of whole machines that last
 - [5101](5101-the-simulator-gets-costs.md) The simulator gets costs
 - [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import durability
 from connectors_rig import Http, have_sent, sinks
+from imports_and_clocks import clock_ahead
 from rig import CASES, CONTROL, Cluster, bug, main, spawn, until
 from screens_and_sinks import breaks, evidence, ids_sent, send_alerts
 from sources import Postgres
@@ -107,6 +108,23 @@ def gateway_without_secret_keeps_sink():
             c.add("gateway", "g2")
             is_well = have_sent(c, 90) and until(lambda: sinks(c)["s"]["state"] == "running", 60)
             return not is_well or bool(breaks(hook)), evidence(c, hook)
+
+
+@bug
+def handovers_hide_dead_pool():
+    """Gateways hand the sink of a dead pool to each other. None has it for long enough to say why it waits, or to stop it at `max_backlog`."""
+    with Http() as hook, Cluster(workers=1, gateways=1 if CONTROL else 4) as c:
+        c.add("worker", "a1", "--pool", "a")
+        assert c.settles(60)
+        send_alerts(c, hook, "WITH (pool = 'a') AS SELECT id, n FROM t")
+        c.run("ALTER SINK s SET (max_backlog = '1 hour')")
+        c.kill("a1")
+        c.run("INSERT INTO t VALUES (1, 1)")
+        is_told = until(lambda: "do not answer" in str(sinks(c)), 120)
+        with clock_ahead(c, 7200):
+            c.restart(*(name for name in c.nodes if name != "a1"))
+        is_stopped = CONTROL or until(lambda: sinks(c).get("s", {}).get("state") == "stopped", 150)
+        return not (is_told and is_stopped), f"it named the cause: {is_told}; {evidence(c, hook)}"
 
 
 class NamedRequest(durability.BucketRequest):

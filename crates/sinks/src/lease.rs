@@ -35,8 +35,21 @@ const IDLE_EPOCHS_MAX: u64 = 1000;
 const FAILING_MAX: Duration = Duration::from_secs(5);
 /// A gateway that has been stuck takes the run from no other that is for this long, so that each gateway gets its turn.
 const REST_AFTER_STUCK: Duration = Duration::from_secs(30);
-const MARKS: [&str; 11] =
-    ["holder", "epoch", "place", "sent", "commits", "bytes", "oldest", "began", "stuck", "last_epoch", "last_place"];
+const MARKS: [&str; 13] = [
+    "holder",
+    "epoch",
+    "place",
+    "sent",
+    "commits",
+    "bytes",
+    "oldest",
+    "began",
+    "stuck",
+    "overdue",
+    "unanswered",
+    "last_epoch",
+    "last_place",
+];
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
@@ -49,6 +62,16 @@ pub struct Progress {
     pub oldest: Option<Timestamp>,
     /// When a gateway first took the run on, whether it was paused or not.
     pub began: Timestamp,
+    pub spells: Spells,
+}
+
+/// For how long the holders have watched a trouble last. They count together, since a run in trouble changes hands.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spells {
+    /// The oldest unsent change is older than `max_backlog`.
+    pub overdue: Duration,
+    /// The workers have not answered a survey.
+    pub unanswered: Duration,
 }
 
 impl Progress {
@@ -149,8 +172,21 @@ impl Lease {
         let renewals = self.gateway.position(&self.producer("renewals")).await?;
         let producers = MARKS.map(|mark| self.producer(mark));
         let marks = try_join_all(producers.iter().map(|producer| self.gateway.position(producer))).await?;
-        let [holder, epoch, place, sent, commits, backlog_bytes, oldest, began, stuck, last_epoch, last_place] =
-            marks[..]
+        let [
+            holder,
+            epoch,
+            place,
+            sent,
+            commits,
+            backlog_bytes,
+            oldest,
+            began,
+            stuck,
+            overdue,
+            unanswered,
+            last_epoch,
+            last_place,
+        ] = marks[..]
         else {
             unreachable!("one each")
         };
@@ -162,6 +198,7 @@ impl Lease {
             commits,
             backlog_bytes,
             began,
+            spells: Spells { overdue: Duration::from_millis(overdue), unanswered: Duration::from_millis(unanswered) },
             oldest: (oldest > 0).then_some(Timestamp(oldest as i64)),
         };
         self.note_logged(logged);
@@ -178,8 +215,8 @@ impl Lease {
     /// Whether the log has this renewal from us. `None` if that is not known.
     async fn write(&self, renewal: u64) -> Option<bool> {
         let progress = *self.progress.lock().unwrap();
-        let Progress { position: Position { epoch, place, sent }, previous, commits, backlog_bytes, oldest, began } =
-            progress;
+        let Progress { position, previous, commits, backlog_bytes, oldest, began, spells } = progress;
+        let Position { epoch, place, sent } = position;
         let oldest = oldest.map_or(0, |time| time.0.max(0) as u64);
         let values = [
             self.holder,
@@ -190,7 +227,9 @@ impl Lease {
             backlog_bytes,
             oldest,
             began.0.max(0) as u64,
-            self.is_stuck(progress.position).into(),
+            self.is_stuck(position).into(),
+            spells.overdue.as_millis() as u64,
+            spells.unanswered.as_millis() as u64,
         ];
         let sequence = Some(Sequence { producer: self.producer("renewals"), first: renewal, last: renewal });
         let marks = MARKS

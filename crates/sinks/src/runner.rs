@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::gaps::Judged;
 use crate::destination::{Destination, IDLE_CHECK_INTERVAL, Target};
 use crate::events::{Chunk, Decoded, Position};
-use crate::lease::Lease;
+use crate::lease::{Lease, Progress, Spells};
 use crate::{kafka, parquet, postgres, webhook};
 
 /// How often a sink that has sent everything looks for a new checkpoint.
@@ -67,7 +67,9 @@ pub async fn run(context: Context, name: String, number: u32, mut definitions: w
                     never = runner.release_forks() => match never {},
                     never = runner.send_and_retry(), if !sink.is_paused => match never {},
                 }
+                // The statement may have mended the trouble, so it gets its time anew.
                 lease.note_attempt(false);
+                lease.progress.lock().unwrap().spells = Spells::default();
             }
         };
         tokio::select! {
@@ -140,11 +142,14 @@ impl Runner<'_> {
 
     /// Measures the backlog whatever the destination and the workers do, and halts the sink if the backlog is too old or lost.
     async fn watch_backlog(&self) -> Infallible {
-        let (mut within_limit, mut oldest, mut waits_for_forks) = (Instant::now(), self.target.known().oldest, false);
-        let (mut survey, mut asked, mut had_catalog) = (pin!(self.survey()), Instant::now(), Instant::now());
+        let (Progress { mut oldest, mut spells, .. }, mut waits_for_forks) = (self.target.known(), false);
+        let (mut survey, mut watched, mut had_catalog) = (pin!(self.survey()), Instant::now(), Instant::now());
         loop {
             let next_round = Instant::now() + SURVEY_INTERVAL;
-            if let Ok(surveyed) = timeout(SURVEY_INTERVAL, &mut survey).await {
+            let surveyed = timeout(SURVEY_INTERVAL, &mut survey).await;
+            let passed = std::mem::replace(&mut watched, Instant::now()).elapsed();
+            spells.unanswered = if surveyed.is_ok() { Duration::ZERO } else { spells.unanswered + passed };
+            if let Ok(surveyed) = surveyed {
                 match surveyed {
                     Ok(Outstanding { survey, .. }) => {
                         self.target.progress.lock().unwrap().backlog_bytes = survey.bytes;
@@ -155,8 +160,7 @@ impl Runner<'_> {
                     Err(BacklogError::Sent | BacklogError::ForkClosed) => {}
                 }
                 survey.set(self.survey());
-                asked = next_round;
-            } else if asked.elapsed() > SURVEY_WAIT_MAX {
+            } else if spells.unanswered > SURVEY_WAIT_MAX {
                 self.report(Some(format!("the workers of the pool {} do not answer", self.target.sink.pool)));
             }
             let (now, silence) = (self.target.context.gateway.uplink.now(), self.backlogs.silence());
@@ -172,10 +176,13 @@ impl Runner<'_> {
             let lags = forks.chain([TeamId::first(&self.target.sink.pool)]).filter_map(|team| self.lag_of(&team));
             let max_backlog = self.target.sink.settings.max_backlog;
             let oldest = lags.map(|lag| now - lag).chain(oldest).min();
-            self.target.progress.lock().unwrap().oldest = oldest;
-            if oldest.is_none_or(|time| now.since(time) <= max_backlog) {
-                within_limit = Instant::now();
-            } else if within_limit.elapsed() > max_backlog / GRACE_DIVISOR {
+            let is_overdue = oldest.is_some_and(|time| now.since(time) > max_backlog);
+            spells.overdue = if is_overdue { spells.overdue + passed } else { Duration::ZERO };
+            {
+                let mut progress = self.target.progress.lock().unwrap();
+                (progress.oldest, progress.spells) = (oldest, spells);
+            }
+            if spells.overdue > max_backlog / GRACE_DIVISOR {
                 self.halt(SinkHalt::MaxBacklog).await;
             }
             tokio::time::sleep_until(next_round).await;
