@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::{LateBatch, Sealed, TableRules, TeamRules};
-use freshet_protocol::replay::{HashedBatch, Hashes};
 use freshet_protocol::status::{Coverage, Diversion};
 use freshet_protocol::work::{BuildStep, Operation, Work};
 use freshet_protocol::{Epoch, Generation, Leap, Name, Numbering, TableId, TeamId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::hashes::HashesByProducer;
 use super::kept::Keep;
 use super::leaps::Pin;
 use super::{Build, Entry, LastWrite, PageRef, Reach, Record, Replicas, Seal};
@@ -51,7 +51,7 @@ pub struct Ledger {
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
     /// Of the producers whose batches have proofs.
-    pub hashes: BTreeMap<Arc<str>, Hashes>,
+    pub hashes: HashesByProducer,
     pub numbering: Numbering,
     /// The latest time from which at least as many microseconds had passed at each epoch as its public number says.
     /// That is about the time of the first epoch, unless the cluster was restored or a clock was wrong.
@@ -336,9 +336,7 @@ impl Ledger {
             self.tables.entry(table).and_modify(|table| table.last_write = last);
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
-        for HashedBatch { producer, seq, hash } in hashes {
-            self.hashes.entry(producer.clone()).or_insert_with(|| Hashes::after_unhashed(0)).push(*seq, *hash);
-        }
+        hashes.iter().for_each(|batch| self.hashes.push(batch));
         let builds_before = std::mem::take(&mut self.builds);
         for (team, (step, build)) in builds {
             if build.is_reduced && builds_before.get(team).is_some_and(|before| !before.is_reduced) {

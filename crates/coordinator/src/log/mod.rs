@@ -15,6 +15,7 @@ mod backup;
 mod collect;
 mod entry;
 mod forks;
+mod hashes;
 mod held;
 mod history;
 mod kept;
