@@ -34,8 +34,8 @@ pub fn adopt_forks(catalog: &mut Catalog, status: &Status) -> bool {
         let (culprits, mut taken) = (fork.as_ref().map_or(&[][..], |fork| &fork.views), Vec::new());
         let mut views = [culprits, &shared_readers(catalog, &parent, culprits)].concat();
         let replayed = if status.is_replay() { replayed_views(catalog, &parent, &views) } else { Vec::new() };
-        // A stopped view stays where it is, and is replayed under the catalogs from before the fork.
-        views.retain(|view| view_stops.iter().all(|stop| stop.view != *view));
+        // A stopped view that is replayed stays where it is, and runs under the catalogs from before the fork.
+        views.retain(|view| !status.is_replay() || view_stops.iter().all(|stop| stop.view != *view));
         for view in catalog.with_readers(&views) {
             let mut replicas = catalog.replicas(view).into_owned();
             if let Some(replica) = replicas.iter_mut().find(|replica| replica.team == parent) {
