@@ -12,7 +12,7 @@ use crate::stops::{Stop, Stopped};
 
 /// How often a gateway without a leader asks the store why there is none.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
-/// A gateway does not call the cluster healthy while an epoch that was sealed this long ago is not visible on it.
+/// A gateway does not call the cluster healthy while the results on it are this old.
 const UNSEEN_MAX: Duration = Duration::from_secs(2);
 /// Nor while the store has held up a gateway's writes for this long.
 const STORE_DELAY_MAX: Duration = Duration::from_secs(2);
@@ -146,6 +146,10 @@ impl Gateway {
             cluster.state = ClusterState::Overloaded;
             let bottleneck = format!("gateway {}: it is behind, or does not get every worker's results", self.name);
             cluster.bottleneck.get_or_insert(bottleneck);
+        } else if cluster.state == ClusterState::Healthy && self.uplink.lag(&visible) > UNSEEN_MAX {
+            // The next epoch was sealed late, or not at all.
+            cluster.state = ClusterState::Overloaded;
+            cluster.bottleneck.get_or_insert_with(|| format!("gateway {}: new epochs reach it late", self.name));
         }
         let version = self.delivery.catalogs().held();
         let stopped = Stopped::of(&cluster, &version.catalog);
