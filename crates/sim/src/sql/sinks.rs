@@ -209,7 +209,9 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
                 has_stops || stops.any(|gap| gap.end.is_some_and(|end| received.hurried_swaps.contains(&end)));
             assert!(
                 may_be_stopped || !has_begun || is_in_error(view, tables),
-                "{name} has a needless gap at epoch {epoch}"
+                "{name} has a needless gap at epoch {epoch}: {:?}, with hurried swaps at {:?}",
+                received.gaps,
+                received.hurried_swaps
             );
             // A sink goes by the cause to name a gap, and to wait before it.
             let causes = Vec::from_iter(received.gaps.values().filter(|gap| gap.contains(epoch)).map(|gap| gap.cause));
