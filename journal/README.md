@@ -1093,6 +1093,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5002](5002-a-query-reads-the-padding-too.md) A query reads a `bpchar`'s padding, as its view does
 - [5140](5140-shapes-are-ewkb-and-our-own-trigonometry.md) Shapes are stored as EWKB, and measured with our own trigonometry
 - [5141](5141-a-spatial-join-orders-its-rows-by-their-boxes.md) A spatial join orders its rows by their boxes
+- [5150](5150-a-text-is-no-geometry-without-a-cast.md) A text is no geometry without a cast
 - [5161](5161-a-name-that-went-with-its-schema.md) A name that went with its schema
 - [5080](5080-a-fork-replays-what-a-sink-is-owed.md) A fork replays what a sink is owed
 - [5081](5081-a-webhooks-event-names-the-one-before-it.md) A webhook's event names the one before it

@@ -42,7 +42,9 @@ fn context(from: Type, to: Type) -> Option<Context> {
         (Vector(from), Array(to)) if from == to => Some(Context::Implicit),
         (NamedOid | Int2 | Int4 | Int8, Oid) => Some(Context::Implicit),
         (NamedOid | Oid, Int4 | Int8) => Some(Context::Assignment),
-        (Text | Bytea | Geometry { .. }, Geometry { .. }) => Some(Context::Implicit),
+        (Bytea | Geometry { .. }, Geometry { .. }) => Some(Context::Implicit),
+        // PostGIS has this implicit. Here a text may mirror a `geography`, which would then be measured in degrees.
+        (Text, Geometry { .. }) => Some(Context::Assignment),
         (Bytea | Geometry { .. } | Geography { .. }, Geography { .. }) => Some(Context::Implicit),
         (Geometry { .. } | Geography { .. }, Bytea) => Some(Context::Assignment),
         (Geography { .. }, Geometry { .. }) | (Geometry { .. }, Json | Jsonb) => Some(Context::Explicit),

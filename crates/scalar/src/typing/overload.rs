@@ -72,7 +72,9 @@ pub(super) fn undefined(name: &str, args: &[Expr]) -> Error {
     // PostGIS has far more functions and operators than Freshet.
     let is_spatial_operator = name.contains(['&', '|', '@', '~', '#']) || ["<<", ">>", "<<->>"].contains(&name);
     if name.starts_with("st_") || is_spatial_operator && args.iter().any(|arg| arg.ty.as_shape().is_some()) {
-        return Code::NotSupported.error(format!("{name}({}) is not supported", types.join(", ")));
+        let has_text = args.iter().any(|arg| arg.ty == Type::Text && !is_unknown(arg));
+        let advice = if has_text { "; if a text holds a shape, cast it to geometry or geography" } else { "" };
+        return Code::NotSupported.error(format!("{name}({}) is not supported{advice}", types.join(", ")));
     }
     Code::UndefinedFunction.error(match &types[..] {
         _ if name.contains(char::is_alphabetic) => format!("function {name}({}) does not exist", types.join(", ")),
