@@ -1091,6 +1091,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5000](5000-format-5.md) Format 5, and an import from three formats
 - [5001](5001-what-an-import-cannot-mend.md) What an import can't mend, it refuses
 - [5002](5002-a-query-reads-the-padding-too.md) A query reads a `bpchar`'s padding, as its view does
+- [5010](5010-a-new-sink-sent-outdated-rows.md) A new sink sent an outdated view's rows
 - [5140](5140-shapes-are-ewkb-and-our-own-trigonometry.md) Shapes are stored as EWKB, and measured with our own trigonometry
 - [5141](5141-a-spatial-join-orders-its-rows-by-their-boxes.md) A spatial join orders its rows by their boxes
 - [5150](5150-a-text-is-no-geometry-without-a-cast.md) A text is no geometry without a cast

@@ -402,6 +402,7 @@ fn draft(
     new.note_redefinitions(&old.catalog);
     new.note_views_of_finite_times();
     new.forget_outdated_views();
+    super::outdated::check_not_sent(&old.catalog, &new)?;
     crate::copies::note_copies(&old.catalog, &mut new);
     crate::copies::check_new_sinks(&old.catalog, &new)?;
     new.epochs.insert(old.catalog.version, old.since);

@@ -18,10 +18,19 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 /// Fails if the plan reads an outdated view, directly or through others.
 pub(crate) fn check_not_read(catalog: &Catalog, plan: &Plan) -> Result<()> {
+    check_none_behind(catalog, || columns_read(plan).into_keys().map(Relation::from))
+}
+
+/// Fails if a sink would begin to follow an outdated view, or one that reads it. The import leaves no such sink.
+pub(super) fn check_not_sent(old: &Catalog, new: &Catalog) -> Result<()> {
+    let followed = |catalog: &Catalog| BTreeSet::from_iter(catalog.sinks.followed().map(|(_, it)| it.view));
+    check_none_behind(new, || (&followed(new) - &followed(old)).into_iter().map(Relation::View))
+}
+
+fn check_none_behind<R: Iterator<Item = Relation>>(catalog: &Catalog, relations: impl FnOnce() -> R) -> Result<()> {
     let is_outdated =
         |it: &Relation| matches!(it, Relation::View(id) if catalog.outdated.contains(&catalog.origin(*id)));
-    let read = || catalog.relations_behind(columns_read(plan).into_keys().map(Relation::from));
-    if catalog.outdated.is_empty() || !read().iter().any(is_outdated) {
+    if catalog.outdated.is_empty() || !catalog.relations_behind(relations()).iter().any(is_outdated) {
         return Ok(());
     }
     let message = "it reads a view that an earlier release made, whose rows may be wrong until it has been built again";
@@ -72,5 +81,30 @@ impl Gateway {
             Ok(_) => {}
         }
         Ok(tried.insert(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_sink_sends_outdated_rows() {
+        let define = |catalog: &Catalog, sql: &str| {
+            let mut catalog = catalog.clone();
+            freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
+            catalog
+        };
+        let mut old = define(
+            &Catalog::default(),
+            "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW outdated AS SELECT n + 1 AS n FROM t;
+             CREATE MATERIALIZED VIEW reader AS TABLE outdated; CREATE MATERIALIZED VIEW sound AS TABLE t",
+        );
+        old.outdated.insert(*old.views.keys().next().unwrap());
+        let refusals = ["outdated", "reader", "sound"].map(|view| {
+            let new = define(&old, &format!("CREATE SINK s FROM {view} WITH (webhook_url = 'https://h/')"));
+            check_not_sent(&old, &new).is_err()
+        });
+        assert_eq!(refusals, [true, true, false]);
     }
 }
