@@ -22,7 +22,7 @@ def bills_wrongly(is_trip_earlier):
         try:
             upgrade(*["fees"] * (not is_trip_earlier))
         except Refused as refusal:
-            return '"fees"' not in str(refusal), str(refusal)
+            return not (is_trip_earlier and '"fees"' in str(refusal)), str(refusal)
         c.run(f"INSERT INTO trips VALUES (7, {at})")
         c.run("ALTER TABLE fees RESUME", timeout=90)
         c.run("ALTER MATERIALIZED VIEW bill RESUME", timeout=90)
