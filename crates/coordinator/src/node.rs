@@ -113,6 +113,7 @@ impl Node {
             let store = &self.log.store;
             (leader.usage, leader.store_trouble) = ((self.usage)(store), store.trouble());
             leader.deletion_trouble = store.deletion_trouble();
+            leader.are_pins_tight = !leader.ledger().pins.is_empty() && store.is_nearly_full();
             leader.bookmark_trouble = store.bookmark_trouble(&self.config.name);
         }
     }

@@ -94,7 +94,7 @@ impl Error {
     }
 
     pub fn time_is_ahead() -> Error {
-        let message = "the cluster's time is ahead of the clocks, and would expire a row or make it late too soon";
+        let message = "the cluster's time is ahead of the clocks, so that rows expire or are late too soon";
         Error::new(Kind::Unavailable, "time_is_ahead", message)
             .hint("Nothing was applied. Send the rows again once the time is right: see problems in the status.")
     }

@@ -63,6 +63,7 @@ fn cast_json_in_policies(catalog: &mut Catalog) {
 pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     let mut tree = Tree::of(old);
     tree.edit("TeamRules", |rules| rules.add("for_events", freshet_protocol::ViewSet::default()))?;
+    tree.edit("TableRules", |rules| rules.add("has_expiry", false))?;
     // A producer's running hash begins with its next batch. A replay of earlier ones can't be proven, and is refused.
     tree.edit("Ledger", |ledger| ledger.add("hashes", EMPTY_MAP))?;
     tree.edit("Ledger", |ledger| ledger.add("pins", Vec::<()>::new()))?;
@@ -81,6 +82,9 @@ pub fn complete_ledger(ledger: &mut Ledger, catalog: &Catalog) {
     for rules in &mut ledger.team_rules {
         rules.for_events = catalog.needed_for_events(&rules.name);
         rules.outlasting = catalog.outlasting_views(&rules.name);
+    }
+    for (id, table) in &mut ledger.tables {
+        table.rules.has_expiry = catalog.tables.get(id).is_some_and(|table| table.expiry.is_some());
     }
 }
 

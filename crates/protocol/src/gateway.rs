@@ -354,6 +354,8 @@ pub struct TableRules {
     pub resumed: CatalogVersion,
     /// Whether its rows are the records that a source could not put into another table.
     pub holds_errors: bool,
+    /// Whether its rows may expire, so that a wrong time can take them out of it.
+    pub has_expiry: bool,
     /// How long the workers keep the former versions of its rows, if they do.
     pub history: Option<Duration>,
 }

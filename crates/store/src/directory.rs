@@ -86,6 +86,7 @@ struct Shared {
     sync: fn(&File) -> io::Result<()>,
     room: Mutex<Option<Room>>,
     is_measuring: AtomicBool,
+    is_nearly_full: AtomicBool,
 }
 
 impl Directory {
@@ -102,8 +103,17 @@ impl Directory {
 
     fn syncing_with(path: PathBuf, sync: fn(&File) -> io::Result<()>) -> io::Result<Directory> {
         let files = LocalFileSystem::new_with_prefix(&path)?;
-        let (identity, synced_folders, room, is_measuring) = Default::default();
-        Ok(Directory(Arc::new(Shared { path, files, identity, synced_folders, sync, room, is_measuring })))
+        let (identity, synced_folders, room, is_measuring, is_nearly_full) = Default::default();
+        Ok(Directory(Arc::new(Shared {
+            path,
+            files,
+            identity,
+            synced_folders,
+            sync,
+            room,
+            is_measuring,
+            is_nearly_full,
+        })))
     }
 
     /// From now on, the directory counts as away unless its identity's file has these bytes.
@@ -118,12 +128,19 @@ impl Directory {
             tokio::task::spawn_blocking(move || {
                 // Some file systems do not report their size.
                 let space = shared.root().and_then(|root| Space::of(&root).inspect(|space| space.fill_ballast(&root)));
+                let space = space.ok().filter(|space| space.total > 0);
                 *shared.room.lock().expect("bookkeeping can't panic") =
-                    space.ok().filter(|space| space.total > 0).map(|space| Room::of(space.usable(), space.total));
+                    space.map(|space| Room::of(space.usable(), space.total));
+                shared.is_nearly_full.store(space.is_some_and(Space::is_nearly_full), Relaxed);
                 shared.is_measuring.store(false, Relaxed);
             });
         }
         *self.0.room.lock().expect("bookkeeping can't panic")
+    }
+
+    /// It is measured with the [`Directory::room`].
+    pub fn is_nearly_full(&self) -> bool {
+        self.room().is_some() && self.0.is_nearly_full.load(Relaxed)
     }
 
     async fn blocking<T: Send + 'static>(
@@ -160,6 +177,10 @@ impl Space {
 
     fn usable(self) -> u64 {
         self.free.saturating_add(self.ballast)
+    }
+
+    fn is_nearly_full(self) -> bool {
+        self.lacks_inodes || self.usable() < 2 * reserve(self.total)
     }
 
     /// The size for the ballast to grow to. It leaves half of the reserve free, so that writes seldom have to shrink it.

@@ -147,6 +147,11 @@ impl Store {
         self.0.directory.get()?.room()
     }
 
+    /// Whether a directory refused batches at about the time of the last call, or was soon to. It never waits.
+    pub fn is_nearly_full(&self) -> bool {
+        self.0.directory.get().is_some_and(|directory| directory.is_nearly_full())
+    }
+
     /// A random 64-bit number, for names that must not collide with those of other processes.
     pub fn nonce(&self) -> u64 {
         self.0.random.lock().expect("drawing can't panic").random()

@@ -29,8 +29,13 @@ pub(crate) struct Pages {
 impl Store {
     /// The names of this cluster's objects in a small folder, sorted.
     pub async fn list(&self, folder: &str) -> Vec<String> {
+        self.list_after(folder, None).await
+    }
+
+    /// As [`Store::list`], but it spends no time on the names that sort before `after`.
+    pub async fn list_after(&self, folder: &str, after: Option<&str>) -> Vec<String> {
         let mut names = Vec::new();
-        self.scan(folder, |stored| names.extend(self.own_name(stored).map(String::from))).await;
+        self.scan_after(folder, after, |stored| names.extend(self.own_name(stored).map(String::from))).await;
         names.sort_unstable();
         names.dedup();
         names
@@ -52,7 +57,11 @@ impl Store {
     /// be visited again. Only one page is held in memory, and other tasks get a turn after each.
     ///
     /// A bucket also lists what is in folders further down, which may be another store with the same names. That is left out.
-    pub(crate) async fn scan(&self, folder: &str, mut visit: impl FnMut(&str)) {
+    pub(crate) async fn scan(&self, folder: &str, visit: impl FnMut(&str)) {
+        self.scan_after(folder, None, visit).await;
+    }
+
+    async fn scan_after(&self, folder: &str, after: Option<&str>, mut visit: impl FnMut(&str)) {
         let depth = self.0.pages.as_ref().map_or(0, |pages| pages.root.parts().count()) + 2;
         let mut visit_all = |page: &[ObjectMeta]| {
             let own = page.iter().filter(|it| it.location.parts().count() == depth);
@@ -60,7 +69,8 @@ impl Store {
         };
         if let Some(Pages { bucket, root }) = &self.0.pages {
             let prefix = format!("{}/", Path::from_iter(root.parts().chain([folder.into()])));
-            let mut options = PaginatedListOptions::default();
+            let mut options =
+                PaginatedListOptions { offset: after.map(|name| format!("{prefix}{name}")), ..Default::default() };
             loop {
                 let request = || bucket.list_paginated(Some(&prefix), options.clone());
                 let page = self.0.reads.persist(PAGE_BYTES, request).await;
@@ -72,9 +82,14 @@ impl Store {
             }
         }
         // An attempt takes the listing, and puts it back if it succeeds. So any other attempt begins a new one.
+        let offset = after.map(|name| Path::from_iter([folder, name]));
         let (folder, rest) = (Path::from(folder), Mutex::new(None::<BoxStream<_>>));
+        let begin = || match &offset {
+            Some(offset) => self.0.backend.list_with_offset(Some(&folder), offset),
+            None => self.0.backend.list(Some(&folder)),
+        };
         let request = || async {
-            let mut listing = rest.lock().await.take().unwrap_or_else(|| self.0.backend.list(Some(&folder)));
+            let mut listing = rest.lock().await.take().unwrap_or_else(begin);
             let page: Vec<_> = listing.by_ref().take(PAGE_NAMES).try_collect().await?;
             *rest.lock().await = Some(listing);
             Ok(page)

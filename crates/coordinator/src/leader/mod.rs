@@ -19,6 +19,7 @@ mod tidying;
 mod time;
 mod turns;
 mod twins;
+mod unpinning;
 mod workers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -107,6 +108,8 @@ pub struct Leader {
     pub deletion_trouble: Option<String>,
     /// Why this process can't note where the log ends.
     pub bookmark_trouble: Option<String>,
+    /// Whether the store is nearly full while a leap pins it.
+    pub are_pins_tight: bool,
     standby_problems: BTreeMap<Peer, String>,
     outbox: Vec<(Peer, Message)>,
     /// Connections for the driver to close.
@@ -163,6 +166,7 @@ impl Leader {
             store_trouble: None,
             deletion_trouble: None,
             bookmark_trouble: None,
+            are_pins_tight: false,
             standby_problems: BTreeMap::new(),
             outbox: Vec::new(),
             hang_ups: Vec::new(),
@@ -352,6 +356,7 @@ impl Leader {
         }
         records.extend(self.steer_crews(now, seal.as_ref()));
         records.extend(self.abandon(now));
+        records.extend(self.unpin(now, seal.as_ref()));
         // First, so that a team that this entry opens finds the epoch in the ledger, and is not told of it twice.
         records.splice(0..0, seal.map(Record::Seal));
         let is_awaited = !self.sealer.verdicts.is_empty() || self.door.wants_entry();
@@ -422,6 +427,7 @@ impl Leader {
                 | Record::SlowStore(_)
                 | Record::Skipped(_)
                 | Record::Abandoned(_)
+                | Record::Unpinned
                 | Record::Drain(_) => {}
             }
         }
@@ -567,6 +573,7 @@ mod tests {
             watermark_idle: None,
             resumed,
             holds_errors: false,
+            has_expiry: false,
             history: None,
         };
         ledger.tables.insert(table, Table::new(rules));

@@ -88,6 +88,7 @@ impl Leader {
             self.bookmark_trouble.clone(),
             self.deletion_trouble.clone(),
             self.timekeeper.problem(now),
+            self.problem_of_pins(now),
         ];
         let of_coordinators = own.into_iter().flatten().chain(self.standby_problems.values().cloned());
         let of_workers = of_workers.chain(self.fitness.problems()).chain(self.silent_pools(now));

@@ -58,6 +58,7 @@ impl Entry {
                 | Record::SlowStore(_)
                 | Record::Skipped(_)
                 | Record::Abandoned(_)
+                | Record::Unpinned
                 | Record::Drain(_)
                 | Record::Disowned(_) => {}
             }
@@ -88,6 +89,8 @@ pub enum Record {
     Disowned(freshet_protocol::disowned::Disowned),
     /// The log will name no more segments, catalogs or pages that were [begun](ObjectKey::begun) before this epoch.
     Abandoned(Epoch),
+    /// No earlier leap of the time can be taken back any more, since the store has no room for what that needs.
+    Unpinned,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //!
 //! - A pin lasts for as long as its leap was long. By then the rows that it expired are due by any clock.
 //! - That time does not pass while the cluster's time is ahead of the clocks, which shows that some leap was a mistake.
+//! - In a store that is nearly full, the leader may end the pins sooner, with a [`Record::Unpinned`](super::Record::Unpinned).
 //! - A pin follows from the log's other records. No leap can be durable without it.
 
 use std::sync::Arc;
@@ -63,6 +64,11 @@ impl Ledger {
         }
         leaps.extend((!new.length.is_zero()).then_some(new));
         leaps.into()
+    }
+
+    /// There is one if the time can be set back to `now`.
+    pub fn oldest_pin_before(&self, now: Timestamp) -> Option<&Pin> {
+        self.pins.first().filter(|pin| pin.before < now)
     }
 
     /// Ages the pins by an epoch of the entry that is being applied, and adds one if that leaps.

@@ -248,6 +248,7 @@ impl Ledger {
                 }
                 Record::Disowned(more) => self.disowned.add(more),
                 Record::Abandoned(before) => self.abandoned_before = self.abandoned_before.max(*before),
+                Record::Unpinned => self.pins.clear(),
                 Record::Interrupted => {
                     self.trusted_since = self.sealed().epoch.next();
                     let workers = self.replicas().flat_map(|replica| &replica.members.workers);

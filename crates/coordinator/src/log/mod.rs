@@ -256,7 +256,10 @@ impl Log {
                 None => Ledger::default(),
             };
             let first = ledger.next_entry;
-            let end = self.numbers(ENTRIES).await.last().map_or(0, |last| last + 1);
+            // A pin may keep millions of earlier entries.
+            let after = (!ledger.pins.is_empty()).then(|| format!("{:016}", first.saturating_sub(2)));
+            let names = self.store.list_after(ENTRIES, after.as_deref()).await;
+            let end = names.iter().rev().find_map(|name| name.parse::<u64>().ok()).map_or(0, |last| last + 1);
             let read = |number| async move {
                 self.store.get::<Entry>(&path(ENTRIES, number)).await?.ok_or_else(|| self.missing_entry(number))
             };
@@ -361,7 +364,10 @@ impl Log {
         let pinned = Vec::from_iter(ledger.pins.iter().map(|pin| pin.snapshot_among(&snapshots)));
         // The last entry always stays, since it shows that the log has not lost its end.
         let kept_block = pinned.iter().copied().fold(covered.min(ledger.next_entry - 1), u64::min) / self.block_entries;
-        let mut old = self.numbers(ENTRIES).await;
+        // Those that a pin keeps are too many to list each time.
+        let is_done =
+            !pinned.is_empty() && (kept_block == 0 || self.is_retired(kept_block * self.block_entries - 1).await);
+        let mut old = if is_done { Vec::new() } else { self.numbers(ENTRIES).await };
         old.retain(|number| number / self.block_entries < kept_block);
         for block in old.first().map_or(kept_block, |number| number / self.block_entries)..kept_block {
             self.store.set(&path(RETIRED, block), &()).await;

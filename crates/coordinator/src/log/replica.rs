@@ -648,6 +648,7 @@ mod tests {
                 watermark_idle: None,
                 resumed,
                 holds_errors: false,
+                has_expiry: false,
                 history: None,
             };
             it.0.tables.insert(TABLE, Table::new(rules));

@@ -72,7 +72,7 @@ pub(super) async fn rewind(log: &Log, newest: &Ledger, now: Timestamp) -> Result
     if sealed < now || sealed.agrees_with(now) {
         return Err(BackupError::NotAhead);
     }
-    let oldest = newest.pins.first().filter(|pin| pin.before < now).ok_or(BackupError::Unpinned(sealed.since(now)))?;
+    let oldest = newest.oldest_pin_before(now).ok_or(BackupError::Unpinned(sealed.since(now)))?;
     let entries = log.entries(oldest.entry..newest.next_entry).await?;
     let times = right_times(&entries, now);
     let since = |entry: u64| &entries[(entry - oldest.entry) as usize..];
@@ -190,6 +190,7 @@ impl Replay {
             | Record::Yielding(_)
             | Record::Interrupted
             | Record::SlowStore(_)
+            | Record::Unpinned
             | Record::Drain(_)
             | Record::Abandoned(_) => {}
         }

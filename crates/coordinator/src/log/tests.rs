@@ -93,6 +93,7 @@ impl Writer {
             watermark_idle: None,
             resumed: built,
             holds_errors: false,
+            has_expiry: false,
             history: None,
         };
         let (sequences, newest, resuming) = Default::default();

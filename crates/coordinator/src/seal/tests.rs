@@ -70,6 +70,7 @@ fn bench_with_retention(retention: Duration) -> Bench {
         watermark_idle: None,
         resumed,
         holds_errors: false,
+        has_expiry: false,
         history: None,
     };
     bench.define(vec![rules], BuildChange::Keep);
@@ -180,6 +181,7 @@ fn a_build_that_needs_every_row_is_refused_once_one_has_expired() {
             watermark_idle: None,
             resumed,
             holds_errors: false,
+            has_expiry: false,
             history: None,
         };
         bench.define(vec![rules], BuildChange::Keep);
@@ -208,6 +210,7 @@ impl Bench {
             watermark_idle: None,
             resumed,
             holds_errors: false,
+            has_expiry: false,
             history: None,
         };
         assert_eq!(bench.define(vec![rules], BuildChange::Keep), Verdict::Applied(Epoch(1)));
@@ -438,6 +441,7 @@ fn cheap_rows_let_in_costly_ones() {
         watermark_idle: None,
         resumed,
         holds_errors: false,
+        has_expiry: false,
         history: None,
     };
     bench.define(vec![rules(cheap), rules(costly)], BuildChange::Keep);
@@ -515,6 +519,7 @@ fn floods_do_not_shut_out_a_batch_that_spans_their_tables() {
         watermark_idle: None,
         resumed,
         holds_errors: false,
+        has_expiry: false,
         history: None,
     };
     bench.define(tables.map(rules).into(), BuildChange::Keep);

@@ -648,6 +648,7 @@ mod tests {
             watermark_idle: None,
             resumed: CatalogVersion(2),
             holds_errors: false,
+            has_expiry: false,
             history: None,
         };
         ledger.tables.insert(table, Table::new(rules));

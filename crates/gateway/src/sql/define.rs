@@ -346,11 +346,12 @@ impl Gateway {
                 None => None,
             };
             let new_expiries = new_expiries(&old.catalog, &new);
+            let awaits_saving = !new_expiries.is_empty();
             let change = |extent| CatalogChange { base, extent, tables, new_expiries, builds: changes, teams, batch };
             let verdict = self.uplink.alter_with(catalog, change).await;
             let verdict = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))?;
             commit.as_mut().map_or(Ok(()), |commit| commit.note_change(verdict))?;
-            waits += u32::from(verdict == Verdict::Overloaded);
+            waits += u32::from(awaits_saving && verdict == Verdict::Overloaded);
             if waits == SAVE_WAITS_MAX {
                 return Err(Error::unavailable(
                     "an expiry can't change until every pool has saved its table's batches",
@@ -432,6 +433,7 @@ fn draft(
         watermark_idle: table.watermark.and_then(|watermark| watermark.idle),
         resumed: new.resumed.get(id).copied().unwrap_or_default(),
         holds_errors: crate::late::rejecting_table(&new, *id).is_some(),
+        has_expiry: table.expiry.is_some(),
         history: table.history,
     });
     Ok(Some(Draft {

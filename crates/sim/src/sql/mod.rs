@@ -159,6 +159,7 @@ pub async fn use_cluster(world: &World, dice: Dice) -> usize {
 fn table_rules(catalog: &Catalog) -> Vec<TableRules> {
     let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
         holds_errors: false,
+        has_expiry: false,
         history: None,
         id: *id,
         retention: table.key.as_ref().map(|_| Duration::ZERO).or(table.retention),

@@ -124,11 +124,13 @@ impl From<String> for Stop {
 }
 
 /// The status already shows trouble in Freshet's own cluster, so that only causes a restart. But it does not show that
-/// a stopped table holds up the others.
+/// a stopped table, or one row that the wrong time would expire, holds up the others.
 impl From<freshet_gateway::Error> for Stop {
     fn from(error: freshet_gateway::Error) -> Stop {
         if error.code == "table_stopped" {
             return Stop::TableStopped;
+        } else if error.code == "time_is_ahead" {
+            return Stop::Stuck(error.message);
         }
         tracing::info!(%error, "following PostgreSQL again from the sealed position");
         Stop::ClusterTrouble

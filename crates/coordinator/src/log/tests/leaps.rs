@@ -67,6 +67,7 @@ async fn a_wrong_leap_stays_pinned_and_is_taken_back_with_every_batch() {
         for _ in 0..100 {
             batches.push(writer.tick(&mut collector, 0, if is_noticed { error } else { 0 }).await);
         }
+        assert_eq!(writer.log.load().await.as_ref(), Ok(&writer.ledger));
         let ledger = rewind(&writer.log, &writer.ledger, at(221)).await.unwrap();
         let times = Vec::from_iter(ledger.epochs_after(Epoch(101)).map(|work| work.time));
         assert_eq!(times, Vec::from_iter([111].into_iter().chain(121..=221).map(at)));
