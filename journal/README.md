@@ -1111,3 +1111,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5061](5061-an-expiry-changes-after-a-checkpoint.md) An expiry changes only after a checkpoint
 - [5120](5120-guards-before-the-engine-changes.md) Six guards, before the engine changes
 - [5070](5070-what-a-pin-costs-and-what-it-misses.md) What a pin costs an ordinary restart, and what `set-time` misses
+- [5163](5163-few-cases-repeat-a-test.md) Few cases repeat a test

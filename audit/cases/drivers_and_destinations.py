@@ -120,21 +120,6 @@ def foreign_key_within_a_sink_stops_it():
 
 
 @bug
-def appending_sink_rounds_after_alter():
-    """A sink of inserts checks its table's types only when it connects. After a column is narrowed, it goes on and has its values
-    rounded in silence, where a sink that connects anew waits."""
-    with Postgres() as pg, Cluster(workers=1) as c:
-        c.run("CREATE TABLE t (amount NUMERIC(10, 2)); CREATE MATERIALIZED VIEW v AS TABLE t")
-        c.run(f"CREATE SINK s FROM v WITH ({pg.options}, emit = 'inserts')")
-        assert have_sent(c)
-        pg.run(f"ALTER TABLE v ALTER amount TYPE {'NUMERIC(18, 2)' if CONTROL else 'NUMERIC(18)'}")
-        c.run("INSERT INTO t VALUES (1.25)")
-        have_sent(c, 8)
-        rows = pg.run("SELECT amount::text FROM v")
-        return rows not in ([], [["1.25"]]), f"the table has {rows}, and the sink is {sinks(c)['s']['state']}"
-
-
-@bug
 def backslash_drops_where_clause():
     """JavaScript gives `undefined` for a piece of a tagged template that has an escape such as `\\u` or `\\1`. The client joins that
     word into the statement, where it is an alias. So a `DELETE` loses its `WHERE`, and empties the table."""
@@ -199,18 +184,6 @@ def snapshot_through_a_view_erases_users_column():
         have_sent(c, 5)
         rows = pg.run(f"TABLE {table}")
         return rows != [[70, "mine"]], f"the user's table has {rows}"
-
-
-@bug
-def null_key_deletes_users_rows():
-    """When a view gains a row whose key is NULL, its sink first deletes all rows with NULL there, which are the user's own."""
-    with Postgres() as pg, Cluster(workers=1) as c:
-        pg.run("CREATE TABLE v (customer INT UNIQUE, n BIGINT, note TEXT); INSERT INTO v (note) VALUES ('mine'), ('mine too')")
-        c.run("CREATE TABLE t (customer INT); CREATE MATERIALIZED VIEW v AS SELECT customer, count(*) AS n FROM t GROUP BY 1")
-        c.sql(f"CREATE SINK s FROM v WITH ({pg.options}, snapshot = false)")
-        c.run(f"INSERT INTO t VALUES ({7 if CONTROL else 'NULL'})")
-        have_sent(c, 5)
-        return pg.run("SELECT count(note) FROM v") != [[2]], f"the user's table has {pg.run('TABLE v')}"
 
 
 @bug

@@ -135,22 +135,6 @@ def sink_sends_rows_of_incomplete_copy():
 
 
 @bug
-def added_column_is_null_after_lost_slot():
-    """While a table waits to be copied again after a failover or a lost slot, a column that is added reads as NULL."""
-    with Cluster(workers=1) as cluster, Postgres() as postgres:
-        postgres.run("CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL); INSERT INTO t VALUES (1, 5)")
-        cluster.run(follow(postgres, "t", "id INT PRIMARY KEY"))
-        cluster.kill("g1")
-        assert until(lambda: postgres.run("SELECT 1 FROM pg_replication_slots WHERE NOT active"), 60)
-        postgres.crash() if CONTROL else postgres.run("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
-        cluster.start("g1")
-        assert cluster.settles(30) and until(lambda: "PostgreSQL" in str(problems(cluster)), 60)
-        cluster.sql("ALTER TABLE t ADD COLUMN n INT")
-        status, reply = cluster.sql("SELECT n FROM t")
-        return status == 200 and reply["rows"] != [[5]], f"PostgreSQL has 5, and the query gives {reply.get('rows') or reply['error']['code']}"
-
-
-@bug
 def added_column_is_null_in_snapshot():
     """A transaction under REPEATABLE READ that began during the copy of an added column reads it as NULL once that is done."""
     with Cluster(workers=1) as cluster, Postgres() as postgres:

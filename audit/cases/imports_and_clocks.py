@@ -14,7 +14,7 @@ from pathlib import Path
 
 import psycopg
 from admitted_rig import token
-from durability import Bucket, until_saved
+from durability import until_saved
 from handovers import freshet, old_cluster
 from promises import CLOCK_AHEAD
 from races import Outrun, doubling
@@ -213,19 +213,6 @@ def backup_passes_shortened_log_as_whole():
 
 
 @bug
-def backup_under_snapshots_wedges_coordinator():
-    """A backup to `STORE/snapshots/nightly` in a bucket is accepted. Listings are recursive, so the next coordinator to start takes
-    the backup's snapshot for one of the log's, and looks for it for ever, without a message."""
-    bucket, store = Bucket(), "s3://bucket/prod"
-    with Cluster(workers=1, store=store, environment=bucket.environment) as c:
-        c.run("CREATE TABLE t (id INT); INSERT INTO t VALUES (1)")
-        done = freshet(c, "backup", "--store", store, "--to", f"{store}/{'backups' if CONTROL else 'snapshots'}/nightly")
-        c.restart()
-        is_up = c.settles(20)
-        return not is_up, f"the backup exited with {done.returncode}; after a restart the problems are {c.status().get('problems')}"
-
-
-@bug
 def upgrade_converts_every_recent_catalog_anew():
     """The import converts all views again for each catalog of the last 2,000 epochs, on one thread and in silence. So the outage is
     the product of the views and the recent statements, even of those that only made a token."""
@@ -262,17 +249,6 @@ def leader_whose_clock_stood_still_outvotes_all():
         [[now]] = c.run("SELECT extract(epoch FROM now())::float8")
         behind = time.time() - now
         return behind > 10, f"now() is {behind:.0f} s behind, overdue are {c.run('TABLE overdue')}; {c.status()['problems']}"
-
-
-@bug
-def secret_with_newline_locks_administrator_out():
-    """A Secret that was made from a file ends in a newline. The gateway starts with that `FRESHET_TOKEN`, which no header can carry."""
-    with Cluster(workers=1) as c:
-        c.environment["FRESHET_TOKEN"] = "secret" if CONTROL else "secret\n"
-        c.add("gateway", "g2")
-        until(lambda: not c.alive("g2") or c.sql("SELECT 1", via="g2", token="secret")[0] == 200, 5)
-        status = c.sql("SELECT 1", via="g2", token="secret")[0]
-        return status == 401, f"the administrator gets {status}"
 
 
 @bug

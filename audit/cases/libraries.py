@@ -334,19 +334,6 @@ def dbt_build_fails_on_unchanged_seed():
 
 
 @bug
-def cut_reply_crashes_python_producer():
-    """If a connection closes within the headers of an acknowledgement, the Python producer raises a JSON error and does not retry."""
-    with Cluster(workers=1) as cluster:
-        cluster.run("CREATE TABLE events (id INT)")
-        cuts = [-5 if CONTROL else len("HTTP/1.1 200 OK\r\n")]
-        flaky = relay(cluster, lambda reply: reply[:cuts.pop()] if cuts else reply)
-        try:
-            return False, str(freshet.Client([flaky]).producer().send("events", [{"id": 1}]))
-        except ValueError as error:
-            return True, repr(error)
-
-
-@bug
 def proxy_500_doubles_named_load():
     """If a proxy answers 500 for a batch that was stored, running `freshet ingest --producer` again stores it twice."""
     with Cluster(workers=1) as cluster:

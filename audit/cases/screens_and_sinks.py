@@ -36,32 +36,6 @@ def show_and_delete(cluster, *keys):
 
 
 @bug
-def mended_row_holds_sink():
-    """One row gets a value that fails, and is set back. No other row changes, so the net change has every row that did not
-    fail, and the manual says that the sink goes on. It waits for an operator, and sends no later alert."""
-    with Http() as hook, Cluster(workers=1) as c:
-        send_alerts(c, hook, "AS SELECT id, 12 / n AS share FROM t")
-        c.run("ALTER TABLE t SET (on_conflict = 'replace')")
-        for row in ["1, 1", "1, 2" if CONTROL else "1, 0", "1, 1", "2, 1"]:
-            c.run(f"INSERT INTO t VALUES ({row})")
-        have_sent(c, 10)
-        return 2 not in ids_sent(hook), evidence(c, hook)
-
-
-@bug
-def sound_row_with_null_counts_as_failed():
-    """A sound row whose note is NULL comes and goes together with a row that fails. The sink goes on without its alert, where
-    the manual has it wait. With a note, it does wait."""
-    with Http() as hook, Cluster(workers=1) as c:
-        send_alerts(c, hook, "AS SELECT id, note FROM t WHERE 12 / n > 1")
-        note = "'b'" if CONTROL else "NULL"
-        for statement in [f"INSERT INTO t VALUES (1, 0, 'a'), (2, 1, {note})", "DELETE FROM t", "INSERT INTO t VALUES (3, 1, 'c')"]:
-            c.run(statement)
-        have_sent(c, 10)
-        return ids_sent(hook) == [3], evidence(c, hook)
-
-
-@bug
 def upgrade_during_error_holds_sink():
     """A view is in error when its store, which the binary in FRESHET_FORMAT_3 wrote in format 3, is upgraded. The bad row is then deleted.
     The net change has every event and nothing was stopped, but the sink waits for an operator."""

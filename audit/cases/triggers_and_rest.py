@@ -127,23 +127,6 @@ def users_row_stops_one_row_view():
 
 
 @bug
-def second_sink_doubles_one_row():
-    """A sink of a total is dropped, and created again with `snapshot = false` after a write. The first one's row stays for good
-    beside the second's, although the view has one row and its key has changed."""
-    with Postgres() as pg, Cluster(workers=1) as c:
-        c.run("CREATE TABLE t (g INT)")
-        c.run(f"CREATE MATERIALIZED VIEW v AS {'SELECT g, count(*) FROM t GROUP BY g' if CONTROL else 'SELECT count(*) FROM t'}")
-        for snapshot in ("true", "false"):
-            c.run("DROP SINK IF EXISTS s")
-            c.run("INSERT INTO t VALUES (1)")
-            c.run(f"CREATE SINK s FROM v WITH ({pg.options}, snapshot = {snapshot})")
-            c.run("INSERT INTO t VALUES (1)")
-            assert have_sent(c), sinks(c)
-        rows = pg.run("TABLE v")
-        return rows != c.run("TABLE v"), f"the table has {rows}"
-
-
-@bug
 def before_trigger_stops_single_statement():
     """One statement now changes all tables. A `BEFORE` trigger on lines that stamps their order then collides with that statement's
     own change of the order, and the sink waits for good."""

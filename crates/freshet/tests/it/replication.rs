@@ -578,16 +578,6 @@ async fn pg_partition_beside_its_parent() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn pg_partition_detached_and_attached() {
-    let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
-    postgres.sql(
-        "ALTER TABLE t DETACH PARTITION low; INSERT INTO low VALUES (3, 'new'); DELETE FROM low WHERE id = 2;
-         ALTER TABLE t ATTACH PARTITION low FOR VALUES FROM (0) TO (100)",
-    );
-    postgres.until_equal(&cluster, "t", "id, v").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn pg_unlogged_partition() {
     let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
     postgres.sql("ALTER TABLE low SET UNLOGGED; INSERT INTO t VALUES (3, 'new'), (102, 'new')");
@@ -632,18 +622,6 @@ async fn pg_partition_with_own_identity() {
     );
     until_problem(&cluster, &["\"low\"", "replica identity"]).await;
     postgres.sql("ALTER TABLE low REPLICA IDENTITY FULL");
-    postgres.until_equal(&cluster, "t", "id, v").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn pg_key_dropped_for_a_load() {
-    let table =
-        format!("CREATE TABLE t ({ID_AND_V}); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (2, 'old')");
-    let (postgres, _directory, cluster) = following(&table, ID_AND_V).await;
-    postgres.sql(
-        "ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t VALUES (2, 'new'), (3, 'new');
-         DELETE FROM t WHERE v = 'old'; ALTER TABLE t ADD PRIMARY KEY (id)",
-    );
     postgres.until_equal(&cluster, "t", "id, v").await;
 }
 
