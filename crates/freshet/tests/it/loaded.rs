@@ -153,7 +153,13 @@ impl Loaded {
     }
 
     pub async fn finish(self) {
-        assert_eq!(self.client.status().await.unwrap().problems, [""; 0]);
+        // The status may be a second old, and so still name a pool that has just been woken.
+        let has_no_problem = async || {
+            let problems = self.client.status().await.unwrap().problems;
+            assert!(problems.iter().all(|it| it.contains("do not answer coordinator")), "{problems:?}");
+            problems.is_empty()
+        };
+        until("all pools to answer", has_no_problem).await;
         assert!(!self.producer.is_finished());
         self.producer.abort();
     }
