@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_protocol::gateway::Sealed;
 use freshet_protocol::status::{self, ClusterState, TeamStatus, Usage};
 use freshet_protocol::{CatalogVersion, Epoch, Name, PublicEpoch};
 
@@ -98,6 +99,12 @@ impl Gateway {
         self.status_with(self.problems_of_sources().into_iter().map(concern).collect())
     }
 
+    /// Unlike the lag, it errs towards less, so that a gateway whose clock is ahead can still be healthy.
+    fn age_of(&self, results: &Sealed) -> Duration {
+        let current_until = self.uplink.cluster().current_until(results);
+        self.uplink.clock().reached().map_or(Duration::ZERO, |now| now.since(current_until))
+    }
+
     fn status_with(&self, source_problems: Vec<String>) -> Status {
         let (heard, has_leader, sealed) = {
             let cluster = self.uplink.cluster();
@@ -146,7 +153,7 @@ impl Gateway {
             cluster.state = ClusterState::Overloaded;
             let bottleneck = format!("gateway {}: it is behind, or does not get every worker's results", self.name);
             cluster.bottleneck.get_or_insert(bottleneck);
-        } else if cluster.state == ClusterState::Healthy && self.uplink.lag(&visible) > UNSEEN_MAX {
+        } else if cluster.state == ClusterState::Healthy && self.age_of(&visible) > UNSEEN_MAX {
             // The next epoch was sealed late, or not at all.
             cluster.state = ClusterState::Overloaded;
             cluster.bottleneck.get_or_insert_with(|| format!("gateway {}: new epochs reach it late", self.name));
