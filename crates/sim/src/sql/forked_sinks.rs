@@ -5,7 +5,7 @@
 //! stopped too, since no fork is made for a view that the newest catalog lacks.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_plan::{Catalog, Relation, Replica};
@@ -26,8 +26,16 @@ const REPLACED: [&str; 2] = ["by_zone", "busiest"];
 /// The leader has forked a view off so long after a worker has found it costly.
 const FORKING_TIME: Duration = Duration::from_secs(1);
 
-/// For the former views of each swap: when it was last asked for, and the first epoch of the catalog at that time.
-type Swaps = BTreeMap<[ViewId; 2], (Instant, Epoch)>;
+/// By their former views.
+type Swaps = BTreeMap<[ViewId; 2], Swap>;
+
+struct Swap {
+    /// When it was last asked for, and the first epoch of the catalog at that time.
+    asked: Instant,
+    before: Epoch,
+    /// Every team had saved this epoch when it was first asked for.
+    saved: Epoch,
+}
 
 /// Returns once the storm is over, all forks are closed, and every sink has caught up.
 pub async fn change_forked_views(world: &World, mut dice: Dice) {
@@ -146,19 +154,22 @@ impl Client<'_> {
                 Some(Relation::View(id)) => id,
                 _ => panic!("there is no view {name}"),
             });
-            swaps.insert(former, (Instant::now(), self.catalog_since));
+            let saved_by_all = status.teams.iter().map(|team| team.checkpoint_epoch).min().unwrap_or_default();
+            let saved = swaps.get(&former).map_or(saved_by_all, |swap| swap.saved);
+            swaps.insert(former, Swap { asked: Instant::now(), before: self.catalog_since, saved });
             self.try_change(status, |catalog| freshet_sql::swap(catalog).is_ok()).await;
         }
     }
 
     /// The epochs of the swaps whose former views were found costly just before they were asked for, or afterwards.
-    fn hurried_swaps(&self, swaps: &Swaps) -> BTreeSet<Epoch> {
+    fn hurried_swaps(&self, swaps: &Swaps) -> BTreeMap<Epoch, Epoch> {
         let history = self.world.recorder.history();
         let swapped = self.timeline.windows(2).filter(|pair| pair[0].1.shows_least != pair[1].1.shows_least);
-        let mut hurried = BTreeSet::new();
-        for (former, (asked, before)) in swaps {
+        let mut hurried = BTreeMap::new();
+        for (former, Swap { asked, before, saved }) in swaps {
             if former.iter().filter_map(|view| history.found_costly.get(view)).any(|at| *at + FORKING_TIME > *asked) {
-                hurried.extend(swapped.clone().map(|pair| pair[1].0).find(|epoch| epoch > before));
+                let swap = swapped.clone().map(|pair| pair[1].0).find(|epoch| epoch > before);
+                hurried.extend(swap.map(|epoch| (epoch, *saved)));
             }
         }
         hurried

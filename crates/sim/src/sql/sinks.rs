@@ -44,7 +44,8 @@ pub(super) struct Received {
     /// The first epoch of each `RESUME`. If a stop has spared all before that, its gap has only the view's backfill.
     resumes: BTreeSet<Epoch>,
     /// The epoch of each swap that came too soon for the replaced view to be forked off, so that it was stopped instead.
-    pub(super) hurried_swaps: BTreeSet<Epoch>,
+    /// With it comes an epoch that had been saved by then, and so can't be in the gap.
+    pub(super) hurried_swaps: BTreeMap<Epoch, Epoch>,
 }
 
 impl Received {
@@ -205,8 +206,9 @@ pub(super) fn judge(view: &View, received: &Received, timeline: &[(Epoch, Tables
         if received.lacks(epoch) {
             assert!(!received.changes.contains_key(&epoch), "{name} was sent at epoch {epoch}, which is in a gap");
             let mut stops = received.gaps.values().filter(|gap| gap.contains(epoch) && gap.cause == GapCause::Stop);
+            let saved_before_swap = |gap: &Gap| received.hurried_swaps.get(&gap.end?).copied();
             let may_be_stopped =
-                has_stops || stops.any(|gap| gap.end.is_some_and(|end| received.hurried_swaps.contains(&end)));
+                has_stops || stops.any(|gap| saved_before_swap(gap).is_some_and(|saved| saved < epoch));
             assert!(
                 may_be_stopped || !has_begun || is_in_error(view, tables),
                 "{name} has a needless gap at epoch {epoch}: {:?}, with hurried swaps at {:?}",
