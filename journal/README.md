@@ -1085,17 +1085,20 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [4602](4602-no-cursor-got-through-the-faults.md) No cursor got through a scenario's faults
 - [4603](4603-an-aborted-worker-died-before-it-started-afresh.md) An aborted worker died before it started afresh
 - [4900](4900-one-list-of-open-bugs.md) One list of open bugs, and promises without conditions
-- [5020](5020-five-ways-to-misread-a-kafka-record.md) Five ways to misread a Kafka record
-- [5040](5040-an-insert-of-an-existing-key-fails.md) An `INSERT` of an existing key fails
-- [5050](5050-testing-the-check-of-inserted-keys.md) Testing the check of inserted keys
 - [5000](5000-format-5.md) Format 5, and an import from three formats
 - [5001](5001-what-an-import-cannot-mend.md) What an import can't mend, it refuses
 - [5002](5002-a-query-reads-the-padding-too.md) A query reads a `bpchar`'s padding, as its view does
 - [5010](5010-a-new-sink-sent-outdated-rows.md) A new sink sent an outdated view's rows
-- [5140](5140-shapes-are-ewkb-and-our-own-trigonometry.md) Shapes are stored as EWKB, and measured with our own trigonometry
-- [5141](5141-a-spatial-join-orders-its-rows-by-their-boxes.md) A spatial join orders its rows by their boxes
-- [5150](5150-a-text-is-no-geometry-without-a-cast.md) A text is no geometry without a cast
-- [5161](5161-a-name-that-went-with-its-schema.md) A name that went with its schema
+- [5020](5020-five-ways-to-misread-a-kafka-record.md) Five ways to misread a Kafka record
+- [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
+- [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value
+- [5030](5030-a-replay-that-ends-unproven-fails.md) A replay that ends unproven fails
+- [5031](5031-a-reader-outlived-the-end-of-a-doubt.md) A reader outlived the end of a doubt
+- [5040](5040-an-insert-of-an-existing-key-fails.md) An `INSERT` of an existing key fails
+- [5050](5050-testing-the-check-of-inserted-keys.md) Testing the check of inserted keys
+- [5060](5060-a-leap-pins-the-store.md) A leap pins the store, and one command replays it with the right times
+- [5061](5061-an-expiry-changes-after-a-checkpoint.md) An expiry changes only after a checkpoint
+- [5070](5070-what-a-pin-costs-and-what-it-misses.md) What a pin costs an ordinary restart, and what `set-time` misses
 - [5080](5080-a-fork-replays-what-a-sink-is-owed.md) A fork replays what a sink is owed
 - [5081](5081-a-webhooks-event-names-the-one-before-it.md) A webhook's event names the one before it
 - [5082](5082-a-stuck-gateway-kept-its-sink.md) A stuck gateway kept its sink
@@ -1103,12 +1106,11 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5091](5091-handovers-reset-a-sinks-timers.md) Handovers reset a sink's timers
 - [5100](5100-faults-of-whole-machines-that-last.md) Faults of whole machines that last
 - [5101](5101-the-simulator-gets-costs.md) The simulator gets costs
-- [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
-- [5022](5022-a-table-in-doubt-keeps-no-value.md) A table in doubt keeps no value
-- [5030](5030-a-replay-that-ends-unproven-fails.md) A replay that ends unproven fails
-- [5031](5031-a-reader-outlived-the-end-of-a-doubt.md) A reader outlived the end of a doubt
-- [5060](5060-a-leap-pins-the-store.md) A leap pins the store, and one command replays it with the right times
-- [5061](5061-an-expiry-changes-after-a-checkpoint.md) An expiry changes only after a checkpoint
 - [5120](5120-guards-before-the-engine-changes.md) Six guards, before the engine changes
-- [5070](5070-what-a-pin-costs-and-what-it-misses.md) What a pin costs an ordinary restart, and what `set-time` misses
+- [5140](5140-shapes-are-ewkb-and-our-own-trigonometry.md) Shapes are stored as EWKB, and measured with our own trigonometry
+- [5141](5141-a-spatial-join-orders-its-rows-by-their-boxes.md) A spatial join orders its rows by their boxes
+- [5150](5150-a-text-is-no-geometry-without-a-cast.md) A text is no geometry without a cast
+- [5160](5160-one-queue-for-all-tests.md) One queue for all tests, and one build
+- [5161](5161-a-name-that-went-with-its-schema.md) A name that went with its schema
+- [5162](5162-what-the-first-whole-runs-found.md) What the first whole runs found
 - [5163](5163-few-cases-repeat-a-test.md) Few cases repeat a test
