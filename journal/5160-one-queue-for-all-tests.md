@@ -25,3 +25,16 @@ Every Rust test, case and scenario is now one process in [one queue](../scripts/
 | A session for each test in real time, and a weight from its CPU time | Chosen. Linux shares the cores out by session, so a test with hundreds of threads takes only its own share. Tests that only compute have one session between them. |
 
 No test was taken out for this. [Few cases repeat a test](5163-few-cases-repeat-a-test.md), so that saved little.
+
+## The runs
+
+All had 32 cores. The first three shared them with several builds and clusters.
+
+| Run | Time | Result |
+| --- | --- | --- |
+| The queue alone, without recorded times, at a load of 90 to 180 | 10 minutes | 3 of 2,655 failed. Two awaited the recording of the format, and one was a case of the sinks' replay, which was still being built. |
+| The queue alone, at a load of 100 to 240 | 10 minutes | 4 of 2,716 failed. |
+| The same, at a load of about 110 | 7 minutes, but for a test that hung | 2 of 2,719 failed. [5162](5162-what-the-first-whole-runs-found.md) has the causes of these six. |
+| `.ci/run` in a fresh clone, with no tool installed, on an idle machine | 836 s: 369 for the build and 459 for the queue | All 2,713 passed. |
+
+`cargo build --release` took 282 s from nothing, beside two other builds.
