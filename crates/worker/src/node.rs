@@ -262,6 +262,7 @@ impl Worker {
         let Config { name, address, replica, threads, memory_budget, .. } = config.clone();
         let now = Instant::now();
         Worker {
+            timeline: Timeline::new(replica.clone()),
             identity: Identity { name, address, replica, incarnation: store.nonce(), threads, memory_budget },
             config,
             store,
@@ -269,7 +270,6 @@ impl Worker {
             compute,
             job: None,
             job_began: now,
-            timeline: Timeline::default(),
             reports: Vec::new(),
             housekeeping: Housekeeping::new(now),
             chores: [Chore::empty_engine()].into(),

@@ -1,10 +1,14 @@
 //! What this worker has lately spent its time on. The coordinator asks for it when an epoch was slow.
+//!
+//! At the level `trace` each activity is also logged, for `scripts/time-table`.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use freshet_net::process_cpu_time;
 use freshet_protocol::Epoch;
+use freshet_protocol::team::Replica;
 use freshet_protocol::trace::{Activity, Span};
 use tokio::time::Instant;
 
@@ -13,15 +17,26 @@ const SPANS_KEPT_MAX: usize = 4096;
 /// In one report. The epoch's own come first, and then the longest.
 const SPANS_REPORTED_MAX: usize = 256;
 
-#[derive(Default)]
 pub struct Timeline {
+    team: Replica,
     /// With when each began and ended, in the order of their ends.
     spans: VecDeque<(Activity, Instant, Instant)>,
 }
 
 impl Timeline {
+    pub fn new(team: Replica) -> Timeline {
+        Timeline { team, spans: VecDeque::new() }
+    }
+
     /// Notes an activity that has just ended.
     pub fn note(&mut self, activity: Activity, began: Instant) {
+        tracing::trace!(
+            "spent {} {} {} {}",
+            self.team,
+            began.elapsed().as_micros(),
+            process_cpu_time().as_micros(),
+            in_words(&activity)
+        );
         if self.spans.len() == SPANS_KEPT_MAX {
             self.spans.pop_front();
         }
@@ -42,5 +57,13 @@ impl Timeline {
             ended_micros_ago: (now - *ended).as_micros() as u64,
         };
         spans.into_iter().take(SPANS_REPORTED_MAX).map(span).collect()
+    }
+}
+
+fn in_words(activity: &Activity) -> String {
+    match activity {
+        Activity::Read(epoch) => format!("read {epoch}"),
+        Activity::Stage(epoch, stage, _) => format!("stage {epoch} {stage}"),
+        other => format!("{other:?}").to_lowercase(),
     }
 }

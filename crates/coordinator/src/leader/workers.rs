@@ -73,7 +73,7 @@ impl Crew {
             headway.sealed(sealed, &ledger.id.team, &work);
         }
         let mut crew = Crew {
-            tracer: Tracer::new(ledger.id.team.clone(), now),
+            tracer: Tracer::new(ledger.id.clone(), now),
             id: ledger.id.clone(),
             admission,
             headway,

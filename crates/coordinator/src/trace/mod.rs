@@ -2,6 +2,7 @@
 //!
 //! Every worker keeps a timeline of what it has lately done, which costs it no messages. Once an epoch has finished
 //! slowly, the leader asks the members for theirs, finds the epoch's critical [`path`], and keeps it for the status.
+//! At the level `trace` it logs when each epoch is sealed and computed, for `scripts/time-table`.
 
 mod path;
 
@@ -10,9 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshet_protocol::status::Rebalance;
+use freshet_protocol::team::Replica;
 use freshet_protocol::trace::{SlowEpoch, Span};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Name, TeamId, Timestamp};
+use freshet_protocol::{Epoch, Name, Timestamp};
 use tokio::time::Instant;
 
 use path::{Milestones, Timeline};
@@ -53,7 +55,7 @@ struct Inquiry {
 
 /// One team's slowest epochs.
 pub struct Tracer {
-    team: TeamId,
+    replica: Replica,
     open: VecDeque<Sealed>,
     /// When the last epoch finished.
     finished: Instant,
@@ -65,9 +67,9 @@ pub struct Tracer {
 }
 
 impl Tracer {
-    pub fn new(team: TeamId, now: Instant) -> Tracer {
+    pub fn new(replica: Replica, now: Instant) -> Tracer {
         Tracer {
-            team,
+            replica,
             open: VecDeque::new(),
             finished: now,
             generation_began: now,
@@ -83,6 +85,7 @@ impl Tracer {
             self.open.pop_front();
         }
         let rows = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
+        tracing::trace!("sealed {} {} {} {rows}", self.replica, work.epoch, (now - proposed).as_micros());
         self.open.push_back(Sealed { epoch: work.epoch, time: work.time, rows, proposed, durable: now });
     }
 
@@ -107,6 +110,7 @@ impl Tracer {
         // Of epochs that finish together, the oldest has held up the others.
         let sealed = self.open.pop_front_if(|sealed| sealed.epoch <= computed)?;
         self.open.retain(|sealed| sealed.epoch > computed);
+        tracing::trace!("computed {} {computed}", self.replica);
         let previous = std::mem::replace(&mut self.finished, now);
         let (took, as_oldest) = (now - sealed.proposed, now - previous.max(sealed.proposed));
         // One that has mostly waited behind an epoch that is known to be slow has nothing to add.
@@ -157,11 +161,11 @@ impl Tracer {
         if inquiry.duration() > STALL {
             let steps = critical_path.iter().map(|step| format!("{} ms: {}", step.duration_ms, step.description));
             let critical_path = steps.collect::<Vec<_>>().join("; ");
-            tracing::info!(team = %self.team, %epoch, duration_ms, critical_path, "an epoch was slow");
+            tracing::info!(team = %self.replica.team, %epoch, duration_ms, critical_path, "an epoch was slow");
         }
         let slow = SlowEpoch {
-            pool: self.team.pool().into(),
-            team: self.team.clone(),
+            pool: self.replica.team.pool().into(),
+            team: self.replica.team.clone(),
             epoch,
             sealed_at: time,
             rows,
