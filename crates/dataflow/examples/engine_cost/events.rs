@@ -1,5 +1,6 @@
 //! The rows of each epoch: Tidewater's, or those of a folder of Parquet files.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -14,8 +15,8 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchR
 pub enum Events {
     Tidewater(Mix, Fleet),
     Files {
-        /// For each table in the catalog's order, its file if it has events.
-        events: Vec<Option<TableFile>>,
+        /// For each table in the catalog's order, its files.
+        events: Vec<TableFiles>,
         /// A folder with the rows that tables start with. It need not exist.
         initial: PathBuf,
     },
@@ -30,7 +31,8 @@ impl Events {
                 Some(fleet.initial_rows(*source)?.columns().to_vec())
             }
             Self::Files { initial, .. } => {
-                let batches = open(initial, table)?.map(Result::unwrap).collect::<Vec<_>>();
+                let batches =
+                    open(&initial.join(format!("{}.parquet", table.name)))?.map(Result::unwrap).collect::<Vec<_>>();
                 columns(table, &batches)
             }
         }
@@ -52,25 +54,29 @@ impl Events {
                 let source = mix.tables().iter().find(|source| source.name() == table.name)?;
                 Some(fleet.rows(*source, first..end, Share::ALL).columns().to_vec())
             }
-            Self::Files { events, .. } => events[index].as_mut()?.take(table, end),
+            Self::Files { events, .. } => events[index].take(table, end),
         }
     }
 }
 
 /// A table's events, ordered by their sequence number in the column `_seq`.
-pub struct TableFile {
-    reader: ParquetRecordBatchReader,
+pub struct TableFiles {
+    reader: Box<dyn Iterator<Item = RecordBatch>>,
     unread: Option<RecordBatch>,
 }
 
-impl TableFile {
-    pub fn open(folder: &Path, table: &Table) -> Option<Self> {
-        Some(Self { reader: open(folder, table)?, unread: None })
+impl TableFiles {
+    pub fn open(workload: &Path, table: &Table) -> Self {
+        let folder = workload.join("data").join(&table.name);
+        let parts = std::fs::read_dir(&folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+        let files: BTreeSet<PathBuf> = parts.chain([folder.with_extension("parquet")]).collect();
+        let batches = files.into_iter().filter_map(|file| open(&file)).flatten().map(Result::unwrap);
+        Self { reader: Box::new(batches), unread: None }
     }
 
     fn take(&mut self, table: &Table, end: u64) -> Option<Vec<ArrayRef>> {
         let mut batches = Vec::new();
-        while let Some(batch) = self.unread.take().or_else(|| self.reader.next().map(Result::unwrap)) {
+        while let Some(batch) = self.unread.take().or_else(|| self.reader.next()) {
             let due = batch["_seq"].as_primitive::<Int64Type>().values().partition_point(|seq| (*seq as u64) < end);
             batches.push(batch.slice(0, due));
             if due < batch.num_rows() {
@@ -82,8 +88,8 @@ impl TableFile {
     }
 }
 
-fn open(folder: &Path, table: &Table) -> Option<ParquetRecordBatchReader> {
-    let file = File::open(folder.join(format!("{}.parquet", table.name))).ok()?;
+fn open(file: &Path) -> Option<ParquetRecordBatchReader> {
+    let file = File::open(file).ok()?;
     Some(ParquetRecordBatchReaderBuilder::try_new(file).unwrap().with_batch_size(8192).build().unwrap())
 }
 

@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p freshet-dataflow --example engine_cost -- --help`
 
+mod causes;
 mod events;
 mod trace;
 
@@ -26,7 +27,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
-use crate::events::{Events, TableFile};
+use crate::causes::Causes;
+use crate::events::{Events, TableFiles};
 use crate::trace::Trace;
 
 #[global_allocator]
@@ -40,13 +42,15 @@ struct Flags {
     /// SQL for views to run over the mix's tables, in place of its own.
     #[arg(long)]
     views: Option<String>,
-    /// A file of SQL that makes tables and views, to run in place of Tidewater.
-    #[arg(long, requires = "data")]
-    sql: Option<PathBuf>,
-    /// A folder with a Parquet file for each of those tables, whose column `_seq` orders all events. The rows in
-    /// a folder `initial` beside it are loaded first.
+    /// A folder as `freshet bench --workload` takes it, to run in place of Tidewater. `--views` replaces its views.
     #[arg(long)]
-    data: Option<PathBuf>,
+    workload: Option<PathBuf>,
+    /// The events in a second of `now()`. A folder whose events follow the wall clock needs the rate that it was made for.
+    #[arg(long, requires = "workload")]
+    rate: Option<u64>,
+    /// Run each timed epoch as one epoch for each cause of work, and print what each costs. That changes the digests.
+    #[arg(long)]
+    causes: bool,
     /// Write a line for each operator to this file: its CPU time, rows and state, and a view that reads it.
     #[arg(long)]
     profile: Option<PathBuf>,
@@ -163,6 +167,14 @@ struct Bench {
     saves: Cost,
     events: Events,
     trace: Option<Trace>,
+    causes: Causes,
+    /// Each operator's figures when the timed epochs began.
+    untimed: BTreeMap<NodeId, OperatorProfile>,
+    /// The time of the first event, if the events follow the wall clock.
+    starts_at: Option<Timestamp>,
+    /// The engines' last epoch with its time, and their last checkpoint.
+    last: (Epoch, Timestamp),
+    saved: Epoch,
     /// Of all changes of each view, whatever their order within an epoch. Equal runs have equal digests.
     digests: BTreeMap<ViewId, u64>,
 }
@@ -170,8 +182,10 @@ struct Bench {
 impl Bench {
     fn new(flags: Flags) -> Self {
         let mut catalog = TeamCatalog::unplanned(Catalog { version: CatalogVersion(1), ..Catalog::default() });
-        let script = match (&flags.sql, &flags.views) {
-            (Some(file), _) => std::fs::read_to_string(file).unwrap(),
+        let read = |folder: &PathBuf, name| std::fs::read_to_string(folder.join(name));
+        let script = match (&flags.workload, &flags.views) {
+            (Some(folder), Some(views)) => read(folder, "schema.sql").unwrap() + views,
+            (Some(folder), None) => read(folder, "schema.sql").unwrap() + &read(folder, "views.sql").unwrap(),
             (None, Some(views)) => flags.mix.create_tables() + views,
             (None, None) => flags.mix.script(),
         };
@@ -205,17 +219,40 @@ impl Bench {
         };
         let (engines, (stages, answers, saves, digests)) =
             ((0..members as u16).map(engine).collect(), Default::default());
-        let events = match &flags.data {
+        let events = match &flags.workload {
             Some(folder) => Events::Files {
-                events: catalog.tables.values().map(|table| TableFile::open(folder, table)).collect(),
-                initial: folder.join("../initial"),
+                events: catalog.tables.values().map(|table| TableFiles::open(folder, table)).collect(),
+                initial: folder.join("initial"),
             },
             None => {
                 Events::Tidewater(flags.mix, Fleet { hot_share: flags.hot_share, ..Fleet::new(flags.seed, 2_000_000) })
             }
         };
         let trace = flags.trace.as_deref().map(Trace::create);
-        Self { flags, catalog, engines, stages, answers, saves, events, trace, digests }
+        let settings = flags.workload.as_ref().and_then(|folder| read(folder, "workload.json").ok());
+        let settings: serde_json::Value = settings.map(|text| serde_json::from_str(&text).unwrap()).unwrap_or_default();
+        let starts_at = settings["starts_at_ms"].as_i64().map(|millis| Timestamp(1000 * millis));
+        assert!(
+            starts_at.is_none() || flags.rate.is_some(),
+            "these events follow the wall clock, so give their --rate"
+        );
+        let (causes, untimed, last, saved) = Default::default();
+        Self {
+            flags,
+            catalog,
+            engines,
+            stages,
+            answers,
+            saves,
+            events,
+            trace,
+            causes,
+            untimed,
+            starts_at,
+            last,
+            saved,
+            digests,
+        }
     }
 
     /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
@@ -226,9 +263,12 @@ impl Bench {
             let warm = epochs.min(warm_epochs);
             warm * warm_epoch_events.unwrap_or(epoch_events) + (epochs - warm) * epoch_events
         });
-        // The clock follows Tidewater's event time, so that windows over `now()` slide as they would in a paced run.
-        let now = time::START + first as i64 * (time::MINUTE / 2_000_000);
-        let watermark = Timestamp(now - 16 * time::MINUTE);
+        // The clock follows the events' time, so that windows over `now()` slide as they would in a paced run.
+        let clock = |events: u64| match self.starts_at.zip(self.flags.rate) {
+            Some((start, rate)) => start.0 + (events * 1_000_000 / rate) as i64,
+            None => time::START + events as i64 * (time::MINUTE / 2_000_000),
+        };
+        let now = clock(if self.starts_at.is_some() { end } else { first });
         let (mut work, mut slices) = (Work::default(), Vec::new());
         (work.epoch, work.time) = (Epoch(epoch), Timestamp(now + epoch as i64));
         match epoch {
@@ -245,7 +285,10 @@ impl Bench {
             _ => work.built = self.catalog.version,
         }
         for (index, (&table, definition)) in self.catalog.tables.iter().enumerate() {
-            let watermark = definition.watermark.map(|_| watermark);
+            let watermark = definition.watermark.map(|watermark| match self.starts_at {
+                Some(_) => Timestamp(clock(first) - watermark.delay.as_micros() as i64),
+                None => Timestamp(now - 16 * time::MINUTE),
+            });
             work.watermarks.extend(watermark.map(|watermark| (table, watermark)));
             let columns = match epoch {
                 1 => None,
@@ -281,15 +324,58 @@ impl Bench {
         let seconds =
             |this: &Self| this.stages.iter().chain([&this.answers, &this.saves]).map(Cost::seconds).sum::<f64>();
         let ((work, slices), before) = (self.seal(epoch, edit), seconds(self));
-        self.run(&work, &slices);
-        self.finish(work.epoch);
+        if self.flags.causes && epoch > self.flags.warm_epochs + 2 {
+            self.run_by_causes(&work, &slices);
+        } else {
+            self.run(work.clone(), &slices);
+        }
+        if epoch.is_multiple_of(self.flags.checkpoint_epochs) {
+            self.save();
+        }
         if let Some(trace) = &mut self.trace {
             trace.record(work.epoch, &mut self.engines);
         }
         seconds(self) - before
     }
 
-    fn run(&mut self, work: &Work, slices: &[Bytes]) {
+    fn run_by_causes(&mut self, work: &Work, slices: &[Bytes]) {
+        let cause = |input: &Input| causes::of(&self.catalog.tables[&input.table]).to_owned();
+        let of_input = Vec::from_iter(work.inputs.iter().map(cause));
+        let mut in_order = [vec![causes::TIME.to_owned()], of_input.clone()].concat();
+        in_order.sort_by_key(|cause| cause == causes::FACTS);
+        in_order.dedup();
+        self.note(None);
+        for cause in &in_order {
+            let own = work.inputs.iter().zip(slices).zip(&of_input).filter(|(_, other)| *other == cause);
+            let (inputs, slices): (Vec<_>, Vec<_>) = own.map(|((input, slice), _)| (*input, slice.clone())).unzip();
+            self.run(Work { inputs, quiet: slices.is_empty(), ..work.clone() }, &slices);
+            self.note(Some(cause));
+        }
+    }
+
+    fn note(&mut self, cause: Option<&str>) {
+        let profiles = self.profiles();
+        self.causes.note(cause, &profiles, &self.catalog.graph);
+    }
+
+    /// Runs the work as the engines' next epoch.
+    fn run(&mut self, work: Work, slices: &[Bytes]) {
+        self.last = (Epoch(self.last.0.0 + 1), work.time.max(Timestamp(self.last.1.0 + 1)));
+        self.compute(&Work { epoch: self.last.0, time: self.last.1, ..work }, slices);
+        self.finish(self.last.0);
+    }
+
+    fn save(&mut self) {
+        let (before, epoch) = (std::mem::replace(&mut self.saved, self.last.0), self.last.0);
+        for (me, engine) in self.engines.iter_mut().enumerate() {
+            let sections = self.saves.time(me, || engine.save(before.into(), epoch.into(), &[]));
+            self.saves.bytes += sections.iter().map(|(_, section)| section.len()).sum::<usize>();
+            self.saves.time(me, || engine.forget(epoch.into()));
+        }
+        self.saves.close_epoch();
+    }
+
+    fn compute(&mut self, work: &Work, slices: &[Bytes]) {
         let members = self.engines.len();
         let mut inboxes = vec![Vec::new(); members];
         for stage in 0.. {
@@ -337,15 +423,8 @@ impl Bench {
                 *digest = hashes.fold(*digest, |sum, hash| sum.wrapping_add(hash.wrapping_mul(epoch.0)));
             }
             self.answers.time(me, || engine.meter());
-            if epoch.0.is_multiple_of(self.flags.checkpoint_epochs) {
-                let sections = self
-                    .saves
-                    .time(me, || engine.save(Epoch(epoch.0 - self.flags.checkpoint_epochs).into(), epoch.into(), &[]));
-                self.saves.bytes += sections.iter().map(|(_, section)| section.len()).sum::<usize>();
-                self.saves.time(me, || engine.forget(epoch.into()));
-            }
         }
-        self.stages.iter_mut().chain([&mut self.answers, &mut self.saves]).for_each(Cost::close_epoch);
+        self.stages.iter_mut().chain([&mut self.answers]).for_each(Cost::close_epoch);
     }
 
     fn report(&mut self) {
@@ -376,7 +455,15 @@ impl Bench {
             let line = |(view, digest)| format!("{} {digest:016x}\n", self.catalog.views[view].name);
             std::fs::write(file, self.digests.iter().map(line).collect::<String>()).unwrap();
         }
-        let profiles = self.profiles();
+        if self.flags.causes {
+            self.causes.print(events);
+        }
+        let mut profiles = self.profiles();
+        for (node, before) in &self.untimed {
+            let own = profiles.entry(*node).or_default();
+            (own.cpu_micros, own.rows_in, own.rows_out) =
+                (own.cpu_micros - before.cpu_micros, own.rows_in - before.rows_in, own.rows_out - before.rows_out);
+        }
         if let Some(file) = &self.flags.profile {
             std::fs::write(file, self.profile_table(&profiles)).unwrap();
         }
@@ -430,6 +517,7 @@ fn main() {
     for epoch in 1..=last {
         if epoch == warm_epochs + 3 {
             (bench.stages, bench.answers, bench.saves) = Default::default();
+            bench.untimed = bench.profiles();
         }
         let seconds = bench.step(epoch, None);
         if let Some(timed) = epoch.checked_sub(warm_epochs + 3) {
