@@ -20,7 +20,7 @@ use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, ObjectKey, Stage, TeamId, ViewId, Vnode};
+use freshet_protocol::{Epoch, ObjectKey, Stage, TeamId, VNODES, ViewId, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -213,10 +213,6 @@ impl Dataflow {
         self.lanes.iter_mut().for_each(|lane| lane.set_catalog(self.catalog.decoded.clone()));
     }
 
-    fn lane_of(&self, vnode: Vnode) -> usize {
-        vnode.index() % self.lanes.len()
-    }
-
     /// Runs a task other than a stage on every lane. While memory is swapped they go one after another, since they would
     /// otherwise evict each other's pages. In a stage they take turns by themselves.
     fn each<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
@@ -261,9 +257,15 @@ fn reading<T>(task: impl FnOnce() -> T) -> Result<T, Halt> {
     })
 }
 
+/// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. The factor was searched
+/// for to spread both kinds evenly.
+fn lane_of(vnode: Vnode, lanes: usize) -> usize {
+    vnode.index() * 767 % VNODES * lanes / VNODES
+}
+
 /// Every lane has a copy of the shared vnode.
 fn is_for_lane(load: &Load, index: usize, lanes: usize) -> bool {
-    load.vnode == Vnode::SHARED || load.vnode.index() % lanes == index
+    load.vnode == Vnode::SHARED || lane_of(load.vnode, lanes) == index
 }
 
 /// Payloads concatenate.
@@ -296,7 +298,7 @@ impl Engine for Dataflow {
             self.lanes[0].delayed_by(&layout).into_iter().for_each(|open| limits.note_delayed(open));
         }
         let lanes = self.lanes.len();
-        self.each(|index, lane| lane.restart(layout.clone(), |vnode| vnode.index() % lanes == index, keep));
+        self.each(|index, lane| lane.restart(layout.clone(), |vnode| lane_of(vnode, lanes) == index, keep));
     }
 
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
@@ -378,7 +380,7 @@ impl Engine for Dataflow {
         let lanes = self.lanes.len();
         if !changes.is_empty() {
             self.each(|index, lane| {
-                lane.adopt(checkpoint, changes.iter().filter(|it| it.vnode.index() % lanes == index))
+                lane.adopt(checkpoint, changes.iter().filter(|it| lane_of(it.vnode, lanes) == index))
             });
         }
         if let Some((disk, has_backlogs)) = &mut self.disk
@@ -450,7 +452,7 @@ impl Engine for Dataflow {
     }
 
     fn size(&self, vnode: Vnode) -> u64 {
-        self.lanes[self.lane_of(vnode)].size(vnode)
+        self.lanes[lane_of(vnode, self.lanes.len())].size(vnode)
     }
 
     fn dropped_bytes(&self) -> u64 {
@@ -492,6 +494,15 @@ impl Engine for Dataflow {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_vnodes_of_an_operator_are_spread_over_all_lanes() {
+        for (lanes, stride) in (1..=32).flat_map(|lanes| [1, 16].map(|stride| (lanes, stride))) {
+            let mut counts = vec![0; lanes];
+            (0..256).for_each(|at| counts[lane_of(Vnode((3001 + at * stride) % VNODES as u16), lanes)] += 1);
+            assert!(counts.iter().all(|count| count * lanes <= 3 * 256 / 2), "{counts:?} at a stride of {stride}");
+        }
+    }
 
     /// A worker's speed is its time on the clock over its CPU time, and only that of the first lane was counted.
     #[test]
