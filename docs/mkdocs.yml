@@ -62,6 +62,7 @@ nav:
       - docs/reference/interface.md
       - docs/reference/sql.md
       - docs/reference/sql-differences.md
+      - docs/reference/functions.md
       - docs/reference/geography.md
       - docs/reference/postgres.md
       - docs/reference/transactions.md

@@ -1114,3 +1114,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5161](5161-a-name-that-went-with-its-schema.md) A name that went with its schema
 - [5162](5162-what-the-first-whole-runs-found.md) What the first whole runs found
 - [5163](5163-few-cases-repeat-a-test.md) Few cases repeat a test
+- [5320](5320-functions-are-inlined-and-versions-compared-by-workers.md) Functions are inlined, and versions are compared by the workers

@@ -92,7 +92,7 @@ impl ExpiringTable {
         let time = table.expiry.as_ref().map(|expiry| &expiry.time);
         Self {
             id,
-            table: KeyedTable::new(types, key),
+            table: KeyedTable::new(types, key, freshet_rows::VersionColumn::of(table)),
             codec: Codec::rows(types),
             expiry: Expiry {
                 time: Evaluator::new([time.unwrap_or(&never)]),

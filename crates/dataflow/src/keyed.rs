@@ -1,6 +1,7 @@
 //! A keyed table: a map from each key to its row. It turns writes into changes.
 //!
-//! Of a step's writes to one key only the outcome counts, and one that changes nothing emits nothing.
+//! Of a step's writes to one key only the outcome counts, and one that changes nothing emits nothing. If the table
+//! has a version column, that outcome is as if each write in turn had been compared with the row before it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +12,9 @@ use freshet_operators::{Context, Emit, Operator, Outbox, OverBudget, Record};
 use freshet_plan::Type;
 use freshet_protocol::work::{Input, Operation};
 use freshet_protocol::{Epoch, ViewId, Vnode};
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
+use freshet_rows::{
+    BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Changes, Codec, VersionColumn, key_hash, varint, vnode_of_hash,
+};
 use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -54,16 +57,23 @@ pub struct KeyedTable {
     codec: Codec,
     /// Each of one column, to take a row apart.
     column_codecs: Vec<Codec>,
+    version: Option<VersionColumn>,
 }
 
 impl KeyedTable {
-    pub fn new(types: &[Type], key: &[usize]) -> Self {
+    pub fn new(types: &[Type], key: &[usize], version: Option<VersionColumn>) -> Self {
         let column_codecs = types.chunks(1).map(Codec::rows).collect();
         Self {
             placer: Placer::new(types, Some(key), freshet_plan::Placement::BY_HASH),
             codec: Codec::rows(types),
             column_codecs,
+            version,
         }
+    }
+
+    /// Whether the `old` row has a greater version than the `new` one.
+    fn is_stale(&self, new: Option<&[u8]>, old: Option<&[u8]>) -> bool {
+        self.version.as_ref().is_some_and(|version| new.zip(old).is_some_and(|(new, old)| version.is_stale(new, old)))
     }
 
     /// The row that an update makes of `old`. Without an old row, the kept columns are as the update has them: NULL.
@@ -133,11 +143,14 @@ impl KeyedTable {
             let old = rows.get(key).map(<[u8]>::to_vec);
             let mut new = if cleared_at.is_some() { None } else { old.clone() };
             for write in writes {
-                new = match kind(write.stamp) {
+                let written = match kind(write.stamp) {
                     INSERT => Some(write.row.to_vec()),
                     UPDATE => Some(self.updated(new.as_deref(), write.row)),
                     _ => None,
                 };
+                if !self.is_stale(written.as_deref(), new.as_deref()) {
+                    new = written;
+                }
             }
             if old != new {
                 match &new {
@@ -173,13 +186,17 @@ fn is_delete(stamp: u64) -> bool {
     kind(stamp) == DELETE
 }
 
-fn last_writes<'a>(records: &[Record<'a>]) -> Vec<Write<'a>> {
+/// Each key's write that counts. With a `version`, all writes must be inserts.
+fn last_writes<'a>(records: &[Record<'a>], version: Option<&VersionColumn>) -> Vec<Write<'a>> {
+    let rank = |write: &Write<'a>| (version.map(|version| version.of_row(write.row)), write.stamp);
     let mut writes: Vec<Write> = Vec::with_capacity(records.len());
     let mut positions = HashTable::<u32>::with_capacity(records.len());
     for write in records.iter().map(Write::read) {
         let same = |at: &u32| writes[*at as usize].key == write.key;
         match positions.entry(key_hash(write.key.bytes()), same, |_| unreachable!("there is room for all")) {
-            Entry::Occupied(at) if writes[*at.get() as usize].stamp < write.stamp => writes[*at.get() as usize] = write,
+            Entry::Occupied(at) if rank(&writes[*at.get() as usize]) < rank(&write) => {
+                writes[*at.get() as usize] = write
+            }
             Entry::Occupied(_) => {}
             Entry::Vacant(vacant) => {
                 vacant.insert(writes.len() as u32);
@@ -208,7 +225,8 @@ impl Operator for KeyedTable {
             let (key, stamp) = (keys.get(index), writes.counts[index] as u64);
             let hash = key_hash(key);
             let later = recent[hash as usize % RECENT_KEYS].replace((hash as u32, index as u32));
-            if later.is_some_and(|(tag, later)| tag == hash as u32 && keys.get(later as usize) == key) {
+            let is_later = |(tag, later)| tag == hash as u32 && keys.get(later as usize) == key;
+            if self.version.is_none() && later.is_some_and(is_later) {
                 continue;
             }
             head.clear();
@@ -226,10 +244,12 @@ impl Operator for KeyedTable {
         match records.iter().map(|record| kind(record.bytes[0].into())).max() {
             Some(CLEAR) => return self.clear(context, records, out),
             Some(UPDATE) => return self.replay(context, records, out),
+            // A delete forgets the version, so it matters which writes came before it.
+            Some(DELETE) if self.version.is_some() => return self.replay(context, records, out),
             _ => {}
         }
         let (mut keys, keys_at_once) = (Vec::new(), context.tables.map(0).prefetch_keys());
-        for mut rest in last_writes(records).chunks(BATCH_ROWS_MAX / 2) {
+        for mut rest in last_writes(records, self.version.as_ref()).chunks(BATCH_ROWS_MAX / 2) {
             let (mut changes, mut len) = (Changes::default(), PREFETCH_KEYS);
             while !rest.is_empty() && out.has_fuel() {
                 let (writes, mut old_bytes) = (rest.split_off(..len.min(rest.len())).expect("there are so many"), 1);
@@ -242,7 +262,7 @@ impl Operator for KeyedTable {
                     let new = Some(write.row).filter(|_| !is_delete(write.stamp));
                     rows.update(write.key, |old, stored| {
                         old_bytes += old.map_or(0, <[u8]>::len);
-                        if old == new {
+                        if old == new || self.is_stale(new, old) {
                             return Update::Keep;
                         }
                         old.inspect(|old| changes.push(old, -1));
@@ -305,7 +325,7 @@ mod tests {
     /// Two thousand deletes of rows of a megabyte once made a column of over 2 GiB, which Arrow can't hold.
     #[test]
     fn small_deletes_of_wide_rows_come_out_in_batches_of_bounded_size() {
-        let (mut table, mut state, mut out) = (KeyedTable::new(&[Type::Text], &[0]), State::default(), Widest(0));
+        let (mut table, mut state, mut out) = (KeyedTable::new(&[Type::Text], &[0], None), State::default(), Widest(0));
         let row = Changes::from_batch(
             &table.codec,
             &Batch::from_values(&[Type::Text], &[(vec![Value::Text("x".repeat(1 << 20))], 1)]),

@@ -231,6 +231,7 @@ fn table_of(types: &[Type]) -> Table {
         history: None,
         timestamp_unit: None,
         replaces_rows: false,
+        version_column: None,
         constraints: Default::default(),
         alterations: Default::default(),
     }

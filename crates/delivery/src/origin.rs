@@ -46,6 +46,8 @@ pub(crate) struct Origin {
     pub subqueries: Box<[Followed]>,
     /// Whether their rows have changed since her views and queries were planned.
     pub has_new_members: bool,
+    /// Whether one of her queries calls a SQL function.
+    calls_functions: bool,
 }
 
 /// How a subscription comes to depend on a relation.
@@ -120,9 +122,15 @@ impl Origin {
             claims: Box::default(),
             subqueries: Box::default(),
             has_new_members: false,
+            calls_functions: false,
         };
         origin.note_checked(catalog);
         origin
+    }
+
+    /// Has it be made again whenever a SQL function is created, replaced or dropped.
+    pub fn depend_on_functions(&mut self, catalog: &Catalog) {
+        (self.calls_functions, self.defined_in) = (true, self.defined_in.max(catalog.functions.changed));
     }
 
     /// Moves on to a catalog in which none of its relations has changed. What they are computed from may have.
@@ -184,7 +192,10 @@ impl Origin {
                 && (version.find(name) == Some(*relation)
                     || usage.meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation))
         };
-        let are_unchanged = self.relations.iter().all(is_unchanged);
+        // A query that does not fit may lack only a function.
+        let needs_functions = self.calls_functions || !self.unfit.is_empty();
+        let has_other_functions = needs_functions && version.catalog.functions.changed > self.checked;
+        let are_unchanged = !has_other_functions && self.relations.iter().all(is_unchanged);
         if are_unchanged && !self.has_new_members {
             self.note_checked(&version.catalog);
             return Renewal::Unchanged;

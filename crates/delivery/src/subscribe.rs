@@ -183,6 +183,7 @@ impl Shared {
             unfit.push(query.refusal.as_error_of(&query.name));
         }
 
+        let calls_functions = plans.iter().any(|plan| plan.calls_functions);
         let row_filters = plans.iter().filter_map(|plan| plan.row_filter_id).collect();
         let claims = plans.iter().filter_map(|plan| plan.claims_id).collect();
         let mut sources = Vec::new();
@@ -233,6 +234,9 @@ impl Shared {
             Followed { name, channel, live, filter: Filter::default() }
         };
         let mut origin = Origin::new(interest, queried, subscribed, underlying, unfit, version);
+        if calls_functions {
+            origin.depend_on_functions(&version.catalog);
+        }
         (origin.row_filters, origin.claims) = (row_filters, claims);
         origin.subqueries = subqueries.into_iter().map(follow).collect();
         Ok(Resolved::Following(followed.into(), origin.into()))

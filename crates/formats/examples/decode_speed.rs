@@ -32,6 +32,7 @@ fn main() {
         history: None,
         timestamp_unit: None,
         replaces_rows: false,
+        version_column: None,
         constraints: Default::default(),
         alterations: Default::default(),
     };

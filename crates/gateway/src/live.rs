@@ -239,11 +239,12 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
         relations,
         vacated_name: None,
         reads_claims: false,
+        calls_functions: false,
     })
 }
 
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
-    let LiveSelect { plan, source, columns, declared, key, relations, vacated_name, .. } = select;
+    let LiveSelect { plan, source, columns, declared, key, relations, vacated_name, calls_functions, .. } = select;
     let row_filter = grant.row_filter(&version.catalog, source);
     let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref());
     let mut memory = budget.claim();
@@ -260,5 +261,6 @@ fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, sele
         declared,
         relations,
         vacated_name,
+        calls_functions,
     })
 }

@@ -37,6 +37,9 @@ pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("KafkaSource", |source| source.add("trusted", 0u32))?;
     tree.edit("Table", |table| table.add("replaces_rows", false))?;
+    tree.edit("Table", |table| table.add("version_column", None::<usize>))?;
+    tree.edit("Definition", |definition| definition.add("calls", Vec::<u32>::new()))?;
+    tree.edit("Catalog", |catalog| catalog.add("functions", freshet_plan::SqlFunctions::default()))?;
     let mut catalog: Catalog = tree.into_type()?;
     // Until format 5, an `INSERT` replaced the row of its key, and the tables' writers rely on that.
     catalog.tables.values_mut().for_each(|table| table.replaces_rows = table.key.is_some());

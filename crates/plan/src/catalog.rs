@@ -33,6 +33,7 @@ pub struct Catalog {
     pub named_sources: BTreeMap<String, BTreeMap<String, String>>,
     /// The labels of each [`Declared::Enum`], in their order.
     pub enums: BTreeMap<u64, Vec<String>>,
+    pub functions: crate::SqlFunctions,
     pub views: BTreeMap<ViewId, View>,
     /// Materialized views that were dropped, so that a returning subscriber can be told. Only the latest are kept.
     pub dropped: Vec<Dropped>,
@@ -108,6 +109,8 @@ pub struct Table {
     pub timestamp_unit: Option<TimestampUnit>,
     /// Whether a plain `INSERT` or a `COPY` replaces the row of its key, as `on_conflict = 'replace'` asks. A batch always does.
     pub replaces_rows: bool,
+    /// A write leaves its key's row in place if that has a greater value in this column, which is never NULL.
+    pub version_column: Option<usize>,
     pub constraints: crate::Constraints,
     pub alterations: Alterations,
 }
@@ -257,6 +260,8 @@ pub struct Definition {
     pub is_withheld: bool,
     /// Whether it was made with `history = 'discard'`, so that it may take the name of a view that covers more rows.
     pub discards_history: bool,
+    /// The [SQL functions](crate::SqlFunctions) that its SQL calls, also through each other.
+    pub calls: BTreeSet<u32>,
 }
 
 /// A name that a view had before it was renamed, and under which subscribers can still follow it.

@@ -224,6 +224,7 @@ impl KafkaSource {
             history: None,
             timestamp_unit: None,
             replaces_rows: false,
+            version_column: None,
             constraints: Default::default(),
             alterations: Default::default(),
         }

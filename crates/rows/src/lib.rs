@@ -22,6 +22,7 @@ mod partitioner;
 mod slice;
 mod values;
 pub mod varint;
+mod version_column;
 
 pub use batch::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, column_bytes};
 pub use changes::Changes;
@@ -33,6 +34,7 @@ pub use hash::{key_hash, vnode_of, vnode_of_hash};
 pub use partitioner::{Partitioner, Spread, key_entropy};
 pub use slice::{decode_slice, encode_slice, encode_uncompressed_slice};
 pub use values::{array_of, data_type, value_at};
+pub use version_column::VersionColumn;
 
 /// The error for bytes from another node or from the store that can't be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -34,6 +34,6 @@ pub use runaway::can_run_away;
 pub use site::Site;
 pub use text::{family_name, parse, parse_in, print, print_in, type_name};
 pub use typing::{
-    assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list, in_time_zone, nested,
-    number, resolve, unary, unify, unify_to_compare, watching_literals, zoned_series,
+    assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, cost_of_call, in_list, in_time_zone,
+    nested, number, resolve, unary, unify, unify_to_compare, watching_literals, zoned_series,
 };

@@ -33,6 +33,8 @@ pub struct LiveSelect {
     pub vacated_name: Option<String>,
     /// Whether the subscriber's own query asks for her claims or her name, so that another JWT may get another plan.
     pub reads_claims: bool,
+    /// Whether the subscriber's own query calls a SQL function.
+    pub calls_functions: bool,
 }
 
 /// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table is refused. For a
@@ -67,6 +69,7 @@ pub fn bind_live(
             return Err(refusal("a relation's cut name").hint("Write its whole name, which GET /v1/catalog lists."));
         }
         let source = only_source(catalog, &bound.rel)?;
+        let calls_functions = !binder.inlining.called.is_empty();
         let (columns, mut relations) = (bound.columns(), binder.into_reads());
         let mut visited = 0;
         while let Some(&relation) = relations.get(visited) {
@@ -89,6 +92,7 @@ pub fn bind_live(
             relations,
             vacated_name,
             reads_claims: context.reads_claims.get(),
+            calls_functions,
         })
     };
     let zone = Zone::stored(statement.time_zone());

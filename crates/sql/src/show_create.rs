@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Declared, Relation, Table, TableSource, Type, View, Watermark, ZoneName};
+use freshet_plan::{Catalog, Declared, Relation, Returns, Table, TableSource, Type, View, Watermark, ZoneName};
 use freshet_scalar::text::quote_literal;
 use freshet_scalar::type_name;
 
@@ -20,6 +20,7 @@ pub fn create_statement(catalog: &Catalog, relation: Relation, shows_source: boo
             options.extend(table.expiry.as_ref().and_then(|it| Some(("ttl_expiration_expression", it.sql.clone()?))));
             options.extend(table.timestamp_unit.map(|unit| ("timestamp_unit", unit.name().to_owned())));
             options.extend(table.replaces_rows.then(|| ("on_conflict", "replace".to_owned())));
+            options.extend(table.version_column.map(|at| ("version_column", table.columns[at].name.clone())));
             options.extend(source.into_iter().flat_map(crate::define::options_of_source));
             let from = source.and_then(TableSource::named);
             options.retain(|(name, _)| from.is_none() || !crate::define::is_shared(name));
@@ -56,6 +57,38 @@ fn view(catalog: &Catalog, view: &View) -> String {
         format!(" ({})", list(&definition.column_names))
     };
     format!("CREATE {kind} {}{columns}{} AS {}", name_as_sql(catalog, &view.name), with(&options), view.sql)
+}
+
+/// The query that `SHOW FUNCTIONS` stands for. A body may name what the reader has no right to, so only administrators see it.
+pub fn functions(context: &crate::rel::Context) -> String {
+    let (catalog, mut rows) = (context.catalog, String::new());
+    let typed = |name: &str, ty| match name {
+        "" => type_name(ty),
+        _ => format!("{} {}", quoted(name), type_name(ty)),
+    };
+    for function in catalog.functions.all.values() {
+        let parameters = function.parameters.iter().map(|it| {
+            typed(&it.name, it.ty) + &it.default.as_ref().map(|sql| format!(" DEFAULT {sql}")).unwrap_or_default()
+        });
+        let parameters = Vec::from_iter(parameters).join(", ");
+        let returns = match &function.returns {
+            Returns::Value(ty) => type_name(*ty),
+            Returns::Rows(only) if only[0].name.is_empty() => format!("SETOF {}", type_name(only[0].ty)),
+            Returns::Rows(all) => {
+                format!("TABLE ({})", Vec::from_iter(all.iter().map(|it| typed(&it.name, it.ty))).join(", "))
+            }
+        };
+        let (name, strict) = (name_as_sql(catalog, &function.name), if function.is_strict { " STRICT" } else { "" });
+        let body = quote_literal(&function.body);
+        let create = format!("CREATE FUNCTION {name}({parameters}) RETURNS {returns} LANGUAGE sql{strict} AS {body}");
+        let is_hidden = context.reader.is_some_and(|reader| reader.obeys_policies());
+        let create = if is_hidden { "NULL".to_owned() } else { quote_literal(&create) };
+        rows += &format!(
+            ", ({}, {create})",
+            [&function.name, &parameters, &returns].map(|it| quote_literal(it)).join(", ")
+        );
+    }
+    format!("SELECT * FROM (VALUES ('', '', '', ''){rows}) f (name, parameters, result, create_sql) WHERE name <> ''")
 }
 
 fn table_elements(catalog: &Catalog, table: &Table) -> Vec<String> {

@@ -83,6 +83,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
         Syntax::Policy(_)
+        | Syntax::Function(_)
         | Syntax::Sink(_)
         | Syntax::Source(_)
         | Syntax::Import(_)
@@ -157,6 +158,7 @@ fn show(context: &Context, name: &str) -> Result<String> {
                 Vec::from_iter(rows).concat()
             )
         }
+        "functions" => crate::show_create::functions(context),
         "views" => relations("'v', 'm'"),
         _ => {
             let settings = context.environment.expect("a statement has a session").settings.borrow();

@@ -141,7 +141,7 @@ impl Compiler<'_> {
             Some(key) if table.expiry.is_some() || table.history.is_some() => {
                 Role::Stateful(Box::new(ExpiringTable::new(id, table, &types, key)))
             }
-            Some(key) => Role::Stateful(Box::new(KeyedTable::new(&types, key))),
+            Some(key) => Role::Stateful(Box::new(KeyedTable::new(&types, key, freshet_rows::VersionColumn::of(table)))),
             None => Role::Source,
         };
         let keyed = table.key.is_some();

@@ -115,6 +115,8 @@ pub struct LivePlan {
     pub relations: Vec<Relation>,
     /// The name that it uses for that relation, if that has been renamed since.
     pub vacated_name: Option<String>,
+    /// Whether it must be planned again when a SQL function changes.
+    pub calls_functions: bool,
     /// What has been claimed for the plan, beyond the [`PLAN_BYTES_FREE`] that are claimed when it starts.
     pub memory: Option<Claim>,
 }

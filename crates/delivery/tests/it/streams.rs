@@ -54,6 +54,7 @@ impl Planner for WholeViews {
                 declared: Default::default(),
                 relations: vec![Relation::View(id)],
                 vacated_name: None,
+                calls_functions: false,
                 row_filter_id: None,
                 claims_id: None,
                 memory: None,

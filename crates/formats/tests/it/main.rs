@@ -25,6 +25,7 @@ fn table(ty: Type) -> Table {
         history: None,
         timestamp_unit: None,
         replaces_rows: false,
+        version_column: None,
         constraints: Default::default(),
         alterations: Default::default(),
     }

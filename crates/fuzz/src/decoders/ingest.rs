@@ -80,6 +80,7 @@ impl Sample {
                 history: None,
                 timestamp_unit: TimestampUnit::ALL.get(rng.random_range(0..8)).copied(),
                 replaces_rows: false,
+                version_column: None,
                 constraints: Default::default(),
                 alterations: Default::default(),
             },

@@ -17,7 +17,7 @@ use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::lookup::IndexLayout;
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, value_at, varint};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, VersionColumn, value_at, varint};
 use freshet_scalar::Program;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -92,6 +92,8 @@ pub(super) struct TableWrites {
     hasher: RandomState,
     /// Whether some key has several records.
     has_overwritten: bool,
+    /// Whether it has rows that only the workers will compare with the versions of the stored ones.
+    pub has_untested_versions: bool,
     /// It covers [`TableWrites::bytes`].
     pub memory: Claim,
 }
@@ -122,6 +124,7 @@ impl TableWrites {
             latest: HashTable::new(),
             hasher: RandomState::default(),
             has_overwritten: false,
+            has_untested_versions: false,
             memory,
         }
     }
@@ -199,6 +202,21 @@ impl TableWrites {
         decode(self.outcome().filter(move |record| record.is_delete == (operation == Operation::Delete)), types)
     }
 
+    /// Whether it has given the key a row with a greater version.
+    pub fn is_stale(&self, version: &VersionColumn, key: &[u8], row: &[u8]) -> bool {
+        self.get(key).is_some_and(|own| !own.is_delete && version.is_stale(row, own.row))
+    }
+
+    /// As [`TableWrites::batches`], with what the commit must send. A key that was deleted and written again must lose its
+    /// stored version, so in a table that has versions every delete counts.
+    pub fn batches_to_commit(&self, operation: Operation, table: &Table) -> impl Iterator<Item = Batch> {
+        let (types, is_delete) = (super::stored::types_of(table), operation == Operation::Delete);
+        let all = records(&self.log).map(|(_, record)| record);
+        let sent: Box<dyn Iterator<Item = Record>> =
+            if is_delete && table.version_column.is_some() { Box::new(all) } else { Box::new(self.outcome()) };
+        decode(sent.filter(move |record| record.is_delete == is_delete), &types)
+    }
+
     /// The rows that it has given these keys.
     pub fn rows_of<'a>(&self, keys: impl Iterator<Item = &'a [u8]>, types: &[Type]) -> impl Iterator<Item = Batch> {
         decode(keys.filter_map(|key| self.get(key)).filter(|record| !record.is_delete), types)
@@ -219,7 +237,10 @@ fn records(log: &[u8]) -> impl Iterator<Item = (usize, Record<'_>)> {
 }
 
 /// A row from before the transaction added a column has NULL there.
-fn decode<'a>(mut records: impl Iterator<Item = Record<'a>>, types: &[Type]) -> impl Iterator<Item = Batch> {
+fn decode<'a, R: Iterator<Item = Record<'a>>>(
+    mut records: R,
+    types: &[Type],
+) -> impl Iterator<Item = Batch> + use<'a, R> {
     let codec = Codec::rows(types);
     std::iter::from_fn(move || {
         let (mut rows, mut bytes) = (Vec::new(), 0);

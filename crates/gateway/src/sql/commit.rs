@@ -228,10 +228,10 @@ impl Session {
 fn encode(parts: &mut [Part], present: Present) -> Upload {
     let (mut batch, mut writes) = (Batch::default(), Vec::<UnstoredWrite>::new());
     for Part { id, table, writes: own, times } in parts {
-        let (mut keys, types) = (Keys::Hashes(Vec::new()), types_of(table));
+        let mut keys = Keys::Hashes(Vec::new());
         for operation in [Operation::Delete, Operation::Insert] {
             let mut write = pack(*id, table, operation, Vec::new(), present);
-            for rows in own.batches(operation, &types) {
+            for rows in own.batches_to_commit(operation, table) {
                 add_keys(&mut keys, table, &rows.columns, STATEMENT_KEYS_MAX);
                 times.add(table, &rows.columns);
                 write.slices.extend(encode_slices(&rows.columns));

@@ -161,6 +161,10 @@ impl Reading<'_> {
             return Ok(());
         }
         let newest = self.gateway.delivery.catalogs().newest().await?;
+        let has_other_functions = newest.catalog.functions.changed != self.bound.catalog.functions.changed;
+        if has_other_functions && running.statement_to_bind_again().is_some() {
+            return Err(Error::new(Kind::NotFound, "undefined_object", "a function has just changed"));
+        }
         let changed = changed_relations(self.bound, &newest, running);
         let read = self.sources.iter().map(|source| Relation::from(*source));
         let named =

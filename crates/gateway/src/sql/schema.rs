@@ -99,7 +99,12 @@ impl Schema {
             let is_same = view.definition.next_id < stored.next_id || view.sql == before.sql;
             let has_same_shape = (&view.columns, view.materialized.is_some(), &view.definition.time_zone)
                 == (&before.columns, before.materialized.is_some(), &before.definition.time_zone);
-            (is_same && has_same_shape && view.definition.next_id == before.definition.next_id).then_some(*old)
+            let has_same_body = |id| own.catalog.functions.all.get(id) == stored.functions.all.get(id);
+            (is_same
+                && view.definition.calls.iter().all(has_same_body)
+                && has_same_shape
+                && view.definition.next_id == before.definition.next_id)
+                .then_some(*old)
         };
         let is_rewritten =
             |it| matches!(it, Relation::View(id) if !self.is_stored(id) && with_same_query(id).is_none());

@@ -322,11 +322,16 @@ impl Session {
         let expires = expectations.as_ref().and_then(|it| it.stored.expires);
         writes.expires = writes.expires.into_iter().chain(expires).min();
         let codec = Codec::rows(&types_of(table));
+        let version = freshet_rows::VersionColumn::of(table).filter(|_| write.is_plain_insert);
+        writes.has_untested_versions |= version.is_some();
         for batch in rows.into_batches() {
             let keys = table.key.as_ref().map(|_| encode_keys(table, &batch.columns));
             let rows = codec.encode(&batch.columns, batch.len());
             for (at, row) in rows.iter().enumerate() {
                 let key = keys.as_ref().map_or(&[][..], |keys| keys.get(at));
+                if version.as_ref().is_some_and(|version| writes.is_stale(version, key, row)) {
+                    continue;
+                }
                 let expected = expectations.as_ref().map_or(Expected::Anything, |it| it.of(key));
                 writes.push(Record { is_delete: write.operation == Operation::Delete, expected, key, row });
             }
@@ -343,8 +348,17 @@ impl Session {
         Ok(count)
     }
 
-    /// Fails for an [`Session::uncommitted_history`].
+    /// Fails for an [`Session::uncommitted_history`], and for a table whose rows depend on versions that are yet to be compared.
     pub(super) fn check_history(&self, schema: &Schema, plan: &Plan, is_past: bool) -> Result<()> {
+        let is_read = |id: TableId| sources(plan).iter().any(|(source, _)| *source == Source::Table(id));
+        if let Some((id, _)) = self.transaction.tables.iter().find(|(id, it)| it.has_untested_versions && is_read(**id))
+        {
+            let name = &schema.catalog().tables[id].name;
+            let message =
+                format!("\"{name}\" has a version_column, so it can't be read between an INSERT and its COMMIT");
+            let error = freshet_sql::Error::new(freshet_sql::Condition::UNSUPPORTED, message);
+            return Err(Error::from(error).hint("Commit first, or write with INSERT .. ON CONFLICT DO UPDATE."));
+        }
         if let Some(name) = self.uncommitted_history(schema, plan, is_past) {
             let message =
                 format!("the history of \"{name}\" lacks this transaction's changes until they are committed");

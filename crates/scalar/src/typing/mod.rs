@@ -14,5 +14,6 @@ mod zoned;
 pub use coerce::{assign, cast, cast_to_numeric, coerce, common_type, comparable, number, unify, unify_to_compare};
 pub use functions::{case, in_list, resolve};
 pub use operators::{binary, unary};
+pub use overload::cost_of_call;
 pub use watch::watching_literals;
 pub use zoned::{in_time_zone, zoned_series};

@@ -3,7 +3,7 @@
 use freshet_plan::{Expr, Function, Type};
 
 use super::coerce::{cast_to_numeric, coerce, is_unknown, widens};
-use crate::builtins::{self, Builtin, takes};
+use crate::builtins::{self, takes};
 use crate::text::family_name;
 use crate::{Code, Error, Result};
 
@@ -13,8 +13,9 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     let name = builtins::name_of(&function);
     let candidates =
         builtins::named(name).filter(|builtin| builtin.params.len() == args.len() && !builtin.params.contains(&None));
-    let Some((_, builtin)) =
-        candidates.filter_map(|builtin| Some((cost(builtin, &args)?, builtin))).min_by_key(|(cost, _)| *cost)
+    let Some((_, builtin)) = candidates
+        .filter_map(|builtin| Some((cost(builtin.params.iter().flatten(), &args)?, builtin)))
+        .min_by_key(|(cost, _)| *cost)
     else {
         return Err(undefined(name, &args));
     };
@@ -49,9 +50,17 @@ struct Cost {
     unpreferred: usize,
 }
 
-fn cost(builtin: &Builtin, args: &[Expr]) -> Option<Cost> {
+/// What it costs to call a SQL function with parameters of these types. `None` if it does not take the arguments.
+pub fn cost_of_call(params: &[Type], args: &[Expr]) -> Option<impl Ord + use<>> {
+    // A value of any scale, or a shape of any kind, is of its type without a conversion.
+    let family = |ty: Type| crate::oid::type_of(crate::oid::oid_of(ty)).unwrap_or(ty);
+    let plain = Vec::from_iter(args.iter().map(|arg| Expr { ty: family(arg.ty), ..arg.clone() }));
+    cost(params.iter(), &plain)
+}
+
+fn cost<'a>(params: impl Iterator<Item = &'a Type>, args: &[Expr]) -> Option<Cost> {
     let mut cost = Cost::default();
-    for (arg, &param) in args.iter().zip(builtin.params.iter().flatten()) {
+    for (arg, &param) in args.iter().zip(params) {
         if takes(param, arg.ty) {
             continue;
         } else if is_unknown(arg) {

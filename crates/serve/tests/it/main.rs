@@ -7,6 +7,7 @@ mod cluster;
 mod connections;
 mod constraints;
 mod cursors;
+mod functions;
 mod hidden_rows;
 mod history;
 mod ingest;

@@ -116,7 +116,7 @@ pub fn expiry_time(catalog: &Catalog, table: &Table, sql: &str) -> Result<Expr> 
     let vars: Vec<Var> = table.columns.iter().map(|column| context.var(column.ty)).collect();
     let scope = Scope::new(None, table.columns.iter().map(|column| column.name.clone()), &vars);
     let written = parse_expression(sql)?;
-    Binder::new(&context, &find, Parameters::Given(&[])).within(scope, |binder| {
+    Binder { is_formula: true, ..Binder::new(&context, &find, Parameters::Given(&[])) }.within(scope, |binder| {
         let bind =
             || Ok::<_, Error>(scalar::coerce(binder.expr_near(&written, Type::TimestampTz)?, Type::TimestampTz)?);
         let time = scalar::fold(scalar::in_time_zone(scalar::Zone::utc(), bind)?);

@@ -85,6 +85,7 @@ impl Binder<'_> {
                 }
                 (scope.into_query(rel), None, alias)
             }
+            _ if let Some(rows) = self.sql_function_rows(factor, before)? => return Ok(rows),
             _ => {
                 let call = super::table_function::Call::of(factor).ok_or_else(|| Error::unsupported(factor))?;
                 let query = self.within(before.clone(), |binder| binder.table_function(&call))?;
@@ -99,7 +100,12 @@ impl Binder<'_> {
         self.aliased(query, name, alias.as_ref())
     }
 
-    fn aliased(&self, mut query: Query, name: Option<String>, alias: Option<&ast::TableAlias>) -> Result<Tables> {
+    pub(super) fn aliased(
+        &self,
+        mut query: Query,
+        name: Option<String>,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<Tables> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| whole_identifier(&alias.name)).or(name);
         query.outputs.iter().for_each(|output| self.context.note_taken(output, Taken::As(None)));

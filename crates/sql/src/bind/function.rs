@@ -116,6 +116,9 @@ const WINDOW_FUNCTIONS: [&str; 11] = [
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, function: &ast::Function) -> Result<Expr> {
+        if let Some(value) = self.sql_function(function)? {
+            return Ok(value);
+        }
         if let Some(interval) = self.make_interval(function)? {
             return Ok(interval);
         }

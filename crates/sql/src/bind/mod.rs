@@ -16,6 +16,7 @@ mod from;
 mod function;
 mod grouping;
 mod guards;
+mod inline;
 mod literal;
 mod names;
 mod padding;
@@ -42,13 +43,14 @@ use freshet_plan::{AggregateCall, Column, Expr, Op, Relation, SearchPath, SortKe
 use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
+pub use aggregate::is_aggregate;
 use array::Unnesting;
 pub use event_time::expiry_time;
 pub use first_use::{Trial, has_several_readings};
 pub use formula::{default_formula, row_formula};
 pub use literal::{data_type, literal, named_type};
 pub use padding::declared;
-pub use parameter::with_either_typing;
+pub use parameter::{of_any_size, with_either_typing};
 pub use policy::{any_policy, bind_policy, policy_condition, policy_for_any_reader, policy_subqueries};
 use query::Cte;
 use scope::Scope;
@@ -106,6 +108,7 @@ pub struct Binder<'a> {
     policy_members: std::collections::BTreeMap<usize, Vec<Expr>>,
     /// In a default, what the first call of `gen_random_uuid()` stands for.
     random_uuid: Option<Var>,
+    pub inlining: inline::Inlining<'a>,
 }
 
 /// A place where the SQL names a table or a view.
@@ -231,6 +234,7 @@ impl<'a> Binder<'a> {
             policy_subqueries: Vec::new(),
             policy_members: Default::default(),
             random_uuid: None,
+            inlining: Default::default(),
         }
     }
 

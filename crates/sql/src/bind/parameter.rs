@@ -185,7 +185,7 @@ impl Binder<'_> {
 }
 
 /// Drops a numeric's precision and scale, so that a parameter is not rounded to those of what it is compared with.
-pub(super) fn of_any_size(ty: Type) -> Type {
+pub fn of_any_size(ty: Type) -> Type {
     scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty)
 }
 

@@ -65,6 +65,9 @@ pub struct BoundPolicy {
     pub mentions: Vec<Mention>,
     /// Its bare names that mean no column. A column that comes or goes may change that.
     pub other_names: Vec<String>,
+    /// As in [`super::inline::Inlining`].
+    pub called: std::collections::BTreeSet<u32>,
+    pub searched: Vec<(sqlparser::tokenizer::Span, String)>,
 }
 
 /// Binds one policy's condition. The result refers to the relation's columns by position.
@@ -117,7 +120,8 @@ pub fn bind_policy(
         scalar::check_constants(&condition)?;
         let (subqueries, mentions) =
             (std::mem::take(&mut binder.policy_subqueries), std::mem::take(&mut binder.mentions));
-        Ok(BoundPolicy { condition, subqueries, mentions, other_names: binder.other_names.take() })
+        let super::inline::Inlining { called, searched, .. } = std::mem::take(&mut binder.inlining);
+        Ok(BoundPolicy { condition, subqueries, mentions, other_names: binder.other_names.take(), called, searched })
     })
 }
 
@@ -162,6 +166,8 @@ impl Binder<'_> {
             return Err(refusal());
         }
         self.mentions.append(&mut binder.mentions);
+        self.inlining.called.append(&mut binder.inlining.called);
+        self.inlining.searched.append(&mut binder.inlining.searched);
         self.other_names.get_mut().append(binder.other_names.get_mut());
         let columns = bound.columns();
         let declared = context.declared(&bound.outputs[0]).map(|it| (0, it)).into_iter().collect();
@@ -175,6 +181,7 @@ impl Binder<'_> {
             relations: vec![source.into()],
             vacated_name: None,
             reads_claims: false,
+            calls_functions: false,
         })
     }
 

@@ -179,7 +179,7 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        Err(match table {
+        self.argument(table, name).ok_or_else(|| match table {
             Some(table) => no_such_table(table),
             None => no_such_column(name, scopes().flat_map(|scope| scope.all(None))),
         })

@@ -157,7 +157,7 @@ impl Binder<'_> {
     }
 
     /// Adds a subquery of at most one row as an attachment. Returns its `results`, which fail where it would.
-    fn add_subquery(&mut self, mut rel: Rel, results: &[Var]) -> Result<Vec<Expr>> {
+    pub(super) fn add_subquery(&mut self, mut rel: Rel, results: &[Var]) -> Result<Vec<Expr>> {
         let outer = rel.free();
         let is_correlated = !outer.is_empty();
         let spellings = results.iter().filter_map(|var| self.context.spelling_of(var.id));

@@ -77,7 +77,7 @@ impl<'a> Binder<'a> {
         // A random default is drawn for each row of a `VALUES`, and follows the values that were written.
         let is_random = |at: &usize| table.constraints.defaults[at].reads(Formula::RANDOM_UUID);
         let (all_random, mut drawn) = (table.constraints.defaults.keys().copied().filter(is_random), Vec::new());
-        let Query { rel, outputs, order, .. } = match &*source.body {
+        let Query { rel, outputs, mut order, .. } = match &*source.body {
             SetExpr::Values(values) if is_written_out => {
                 let rows = values.rows.iter().map(|row| {
                     check(row.len())?;
@@ -134,6 +134,9 @@ impl<'a> Binder<'a> {
         }
         self.context.next_part();
         self.context.spell_row(table, &mut row);
+        if let Some(at) = table.version_column.filter(|_| replaces) {
+            order.insert(0, ascending(row[at].clone()));
+        }
         match &insert.on {
             None if replaces => Ok((
                 (id, rel, row),
@@ -221,6 +224,9 @@ impl<'a> Binder<'a> {
                 binder.context.met_sooner(before, after);
             }
             binder.context.spell_row(table, &mut changed);
+            if let Some(at) = table.version_column {
+                is_changed = if_else(is_changed, is_not_older(&changed[at], old[at].expr()), boolean(false));
+            }
             binder.attach(&mut rel, changed.iter().chain([&is_changed]))?;
             let row =
                 new.iter().zip(changed).map(|(new, changed)| if_else(is_new.clone(), new.expr(), changed)).collect();
@@ -317,9 +323,13 @@ impl<'a> Binder<'a> {
                 let first = TopN::first(partition, Vec::new());
                 rel = rel.then(Op::TopN(first), Vec::new());
             }
+            let version = table.version_column.map(|at| (at, row[at].clone()));
             binder.assign_all(assignments, table, &mut row, &[])?;
             binder.context.spell_row(table, &mut row);
             binder.attach(&mut rel, &row)?;
+            if let Some((at, old)) = version.filter(|(at, old)| row[*at] != *old) {
+                rel = rel.filter(vec![is_not_older(&row[at], old)]);
+            }
             Ok((id, rel, row))
         })
     }
@@ -367,6 +377,11 @@ impl<'a> Binder<'a> {
             }
         }
     }
+}
+
+/// Whether a row with the `new` version may replace one with the `old`. A NULL passes, so that it is refused as such.
+fn is_not_older(new: &Expr, old: Expr) -> Expr {
+    crate::rel::exprs::coalesce(compare(new.clone(), Comparison::GtEq, old), boolean(true))
 }
 
 /// Whether a row breaks a `NOT NULL` or a check of its table.

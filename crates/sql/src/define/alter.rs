@@ -149,6 +149,7 @@ impl Definer<'_> {
         };
         refuse_if(table.key.iter().flatten().any(|key| *key == at), "which is in its primary key")?;
         refuse_if(table.watermark.is_some_and(|watermark| watermark.column == at), "which has its watermark")?;
+        refuse_if(table.version_column == Some(at), "which has its rows' versions")?;
         refuse_if(table.expiry.iter().any(|it| it.time.columns().contains(&at)), "by which its rows expire")?;
         refuse_if(table.live_columns().count() == 1, "which is its last")?;
         refuse_if(self.catalog.followed(id).is_some(), "which follows a table of PostgreSQL")?;
@@ -206,6 +207,9 @@ impl Definer<'_> {
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",
         )?;
+        let has_same_version = table.version_column == self.catalog.tables[&id].version_column;
+        crate::error::refuse(!has_same_version, "giving a table a version_column after CREATE TABLE")?;
+        super::version_column::check(&table)?;
         if table.expiry != expiry && self.stops.tables.contains(&id) {
             return Err(Condition::NOT_IN_PREREQUISITE_STATE
                 .error(format!("cannot change the expiry of \"{}\", which is stopped", table.name))

@@ -4,6 +4,7 @@
 mod alter;
 mod constraints;
 mod copies;
+mod function;
 mod grant;
 mod history;
 mod index;
@@ -26,6 +27,7 @@ mod sink_options;
 mod source;
 pub mod swap;
 mod table;
+mod version_column;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -97,6 +99,8 @@ pub struct Definer<'a> {
     removed_views: BTreeMap<ViewId, View>,
     /// The queries that the statements themselves have given to views, by the views' names.
     written_queries: BTreeMap<String, String>,
+    /// The functions that have got another body.
+    replaced_functions: BTreeSet<u32>,
 }
 
 /// The plan that a view's query would get today, unless it would be refused, and whether a function's correction has changed
@@ -114,6 +118,9 @@ struct Bound {
     outer_names: Vec<(String, usize)>,
     declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
     optimized: Option<Optimized>,
+    /// The SQL functions that it calls, and the calls that the search path has found outside `public`.
+    calls: BTreeSet<u32>,
+    searched_calls: Vec<(sqlparser::tokenizer::Span, String)>,
 }
 
 impl<'a> Definer<'a> {
@@ -152,6 +159,7 @@ impl<'a> Definer<'a> {
             bereft_policies: BTreeMap::new(),
             removed_views: BTreeMap::new(),
             written_queries: BTreeMap::new(),
+            replaced_functions: BTreeSet::new(),
         }
     }
 
@@ -210,6 +218,7 @@ impl<'a> Definer<'a> {
             }),
             Syntax::CreateIndex(create) => self.create_index(&create),
             Syntax::Policy(policy) => self.policy(&policy, statement),
+            Syntax::Function(function) => self.function(&function, statement),
             Syntax::Sink(sink) => self.sink(&sink),
             Syntax::Source(source) => self.named_source(&source),
             Syntax::Import(_) => Err(infer::not_inferred()),
@@ -275,6 +284,12 @@ impl<'a> Definer<'a> {
         self.secure_next_version(&table.name, &table.columns, &[]);
         self.add_table(id, table);
         self.add_constraints(id, create)?;
+        version_column::check(&self.catalog.tables[&id])?;
+        let has_version = self.catalog.tables[&id].version_column.is_some();
+        crate::error::refuse(
+            has_version && self.catalog.followed(id).is_some(),
+            "a version_column in a followed table",
+        )?;
         Ok(true)
     }
 
@@ -307,7 +322,7 @@ impl<'a> Definer<'a> {
         let (named, time_zone) = (self.catalog.version, time_zone(create, statement)?);
         let definition =
             Definition { column_names, next_id, named, time_zone, discards_history, ..Definition::default() };
-        let Bound { columns, reads, mentions, optimized, outer_names, declared } =
+        let Bound { columns, reads, mentions, optimized, outer_names, declared, calls, searched_calls } =
             self.bind((&create.query, &statement.search_path), &definition, create.materialized)?;
         let mut sql = create.query_text(statement.sql()).to_owned();
         if mentions.iter().any(Mention::is_abridged) {
@@ -315,11 +330,15 @@ impl<'a> Definer<'a> {
             let in_query = self.bind((&*parse_query(&sql)?, &statement.search_path), &definition, false)?.mentions;
             sql = self.with_whole_names(&sql, in_query);
         }
+        if !searched_calls.is_empty() {
+            let in_query = self.bind((&*parse_query(&sql)?, &statement.search_path), &definition, false)?;
+            sql = function::with_schemas(&sql, in_query.searched_calls);
+        }
         self.written_queries.insert(create.name.clone(), sql.clone());
         let mut view = View {
             name: create.name.clone(),
             sql,
-            definition: Definition { outer_names, declared, ..definition },
+            definition: Definition { outer_names, declared, calls, ..definition },
             columns,
             reads,
             created: self.catalog.version,
@@ -374,7 +393,8 @@ impl<'a> Definer<'a> {
         check_columns(&columns)?;
         let mentions = std::mem::take(&mut binder.mentions);
         let outer_names = binder.outer_names.take();
-        let reads = binder.into_reads();
+        let inlining = std::mem::take(&mut binder.inlining);
+        let (calls, searched_calls, reads) = (inlining.called, inlining.searched, binder.into_reads());
         let declared = |value| context.declared_exactly(value).or_else(|| context.declared_precision(value));
         let mut declared: BTreeMap<_, _> =
             (0..).zip(&query.outputs).filter_map(|(at, it)| Some((at, declared(it)?))).collect();
@@ -393,7 +413,7 @@ impl<'a> Definer<'a> {
             // Subscribers can't go by a column that they do not get.
             key.take_if(|key| key.iter().any(|at| columns[*at].name.is_empty()));
         }
-        Ok(Bound { columns, reads, mentions, outer_names, declared, optimized })
+        Ok(Bound { columns, reads, mentions, outer_names, declared, optimized, calls, searched_calls })
     }
 
     fn add_view(&mut self, view: View) -> ViewId {

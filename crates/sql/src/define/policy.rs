@@ -59,6 +59,16 @@ impl Definer<'_> {
             policy.has_subquery = !bound.subqueries.is_empty();
             policy.condition = self.with_whole_names(&policy.condition, bound.mentions);
         }
+        if let Some(policy) = new.as_mut().filter(|_| statement.condition(sent.sql()).is_some())
+            && self
+                .catalog
+                .searched(&sent.search_path)
+                .iter()
+                .any(|it| !self.functions_in(it).is_empty() && *it != "public")
+        {
+            let bound = bind_policy(self.catalog, (relation, policy), &sent.search_path, Some(Reader::default()))?;
+            policy.condition = super::function::with_schemas(&policy.condition, bound.searched);
+        }
         if statement.condition(sent.sql()).is_some() || new.is_none() {
             self.bereft_policies.entry(relation).or_default().remove(name);
         }

@@ -111,6 +111,7 @@ impl Definer<'_> {
         let definition = Definition {
             named: self.catalog.version,
             declared: bound.declared,
+            calls: bound.calls,
             is_copy: false,
             discards_history: old.definition.discards_history && id.0 >= self.first_id,
             ..old.definition.clone()
@@ -120,12 +121,14 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// Whether all that a view reads is still there, or has been replaced by a view with the same rows.
+    /// Whether all that a view reads is still there, or has been replaced by a view with the same rows, and
+    /// the functions that it calls are as they were.
     fn reads_same_rows(&self, view: &View) -> bool {
-        view.named_reads().iter().all(|read| match read {
-            Relation::Table(table) => self.catalog.tables.contains_key(table),
-            Relation::View(view) => self.catalog.views.contains_key(view) || self.with_same_rows.contains_key(view),
-        })
+        view.definition.calls.is_disjoint(&self.replaced_functions)
+            && view.named_reads().iter().all(|read| match read {
+                Relation::Table(table) => self.catalog.tables.contains_key(table),
+                Relation::View(view) => self.catalog.views.contains_key(view) || self.with_same_rows.contains_key(view),
+            })
     }
 
     /// Has a stopped view over a retention read the successors of its sources. It stays stopped, and keeps what is kept of it.

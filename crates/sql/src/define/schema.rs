@@ -20,6 +20,7 @@ impl Definer<'_> {
             }
             SchemaStatement::Rename(old, new) => {
                 self.check_schema(old)?;
+                self.check_has_no_functions(old)?;
                 self.create_schema(new)?;
                 self.rename_all(&self.moved_to(self.members(old)?, new)?)?;
                 let comment = self.catalog.comments.remove(&Commented::Schema(old.clone()));
@@ -72,7 +73,11 @@ impl Definer<'_> {
                 .error(format!("cannot drop schema \"{name}\" because {} \"{member}\" is in it", kind.name()))
                 .hint("Use DROP ... CASCADE to drop the dependent objects too."));
         }
+        let functions = self.functions_in(name);
+        let message = format_args!("cannot drop schema \"{name}\" because a function is in it");
+        Condition::DEPENDENT_OBJECTS.unless(cascade || functions.is_empty(), message)?;
         self.drop_all(members.into_iter().collect(), true)?;
+        self.drop_functions(&functions, true)?;
         self.forget_names_within(name);
         self.catalog.schemas.remove(name);
         self.catalog.comments.remove(&Commented::Schema(name.to_owned()));
@@ -112,6 +117,7 @@ impl Definer<'_> {
 
     fn swap_schemas(&mut self, one: &str, other: &str) -> Result<()> {
         Condition::INVALID_PARAMETER.unless(one != other, "a schema can't be swapped with itself")?;
+        [one, other].into_iter().try_for_each(|schema| self.check_has_no_functions(schema))?;
         let names = [self.moved_to(self.members(one)?, other)?, self.moved_to(self.members(other)?, one)?].concat();
         for (relation, name) in &names {
             self.check_can_take_over(*relation, name)?;

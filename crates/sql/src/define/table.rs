@@ -59,6 +59,7 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
         history: None,
         timestamp_unit: None,
         replaces_rows: false,
+        version_column: None,
         constraints: Default::default(),
         alterations: Default::default(),
     };
@@ -156,6 +157,9 @@ pub(super) fn set_option(catalog: &Catalog, table: &mut Table, option: &SqlOptio
             table.replaces_rows = replaces_rows(value)?;
             INVALID.unless(table.key.is_some(), "the option on_conflict needs a table with a primary key")?;
         }
+        SqlOption::KeyValue { key, value } if identifier(key) == "version_column" => {
+            super::version_column::set(table, value)?
+        }
         _ if super::lifetimes::set_option(catalog, table, option)? => {}
         // Only its name is repeated, since its value might be a password.
         _ => {
@@ -163,7 +167,7 @@ pub(super) fn set_option(catalog: &Catalog, table: &mut Table, option: &SqlOptio
                 .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
                 .hint(
                     "A table can have a retention, as in (retention = '1 day'), a timestamp_unit, an on_conflict, a \
-                     ttl_expiration_expression, a history, and for its watermark the options watermark and idle. \
+                     version_column, a ttl_expiration_expression, a history, and for its watermark the options watermark and idle. \
                      CREATE TABLE also takes a kafka_topic or a postgres_table.",
                 ));
         }

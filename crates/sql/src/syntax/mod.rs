@@ -8,6 +8,7 @@ mod ddl;
 mod dialect;
 mod directive;
 pub mod event_time;
+mod function;
 mod grant;
 mod names;
 mod policy;
@@ -28,6 +29,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use alter::{Action, Alter};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
+pub use function::{Argument, CreateFunction, FunctionStatement, ResultType, parse_body};
 pub use grant::{GrantStatement, GrantTarget};
 pub use names::{
     Names, name_as_sql, name_in_schema, no_such_schema, own_name, quoted, relation_name, written_name_as_sql,
@@ -55,6 +57,7 @@ pub enum Syntax {
     /// `ALTER .. RESUME` of the table or materialized view with this name, and whether it has `CASCADE`.
     Resume(RelationKind, String, bool),
     Policy(PolicyStatement),
+    Function(FunctionStatement),
     Sink(SinkStatement),
     Source(SourceStatement),
     Import(Import),
@@ -103,6 +106,8 @@ impl Syntax {
             Self::Resume(RelationKind::Table, ..) => "ALTER TABLE",
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Policy(statement) => statement.tag(),
+            Self::Function(FunctionStatement::Create(_)) => "CREATE FUNCTION",
+            Self::Function(FunctionStatement::Drop { .. }) => "DROP FUNCTION",
             Self::Sink(statement) => statement.tag(),
             Self::Source(statement) => statement.tag(),
             Self::Import(_) => "IMPORT FOREIGN SCHEMA",
@@ -145,7 +150,10 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
             },
             None => {
                 let syntax = parse_all(tokens, statement)?;
-                let replaces = matches!(&syntax, Syntax::CreateView(view) if view.or_replace);
+                let replaces = matches!(&syntax, Syntax::CreateView(view) if view.or_replace)
+                    || matches!(&syntax, Syntax::Function(FunctionStatement::Create(it)) if it.or_replace);
+                // A `$n` in a function's body is the function's own.
+                let parameters = if matches!(syntax, Syntax::Function(_)) { 0 } else { parameters };
                 let control = if let Syntax::Control(_, control) = &syntax { Some(control.clone()) } else { None };
                 Statement {
                     sql,
@@ -207,6 +215,9 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     }
     if let Some(statement) = policy::statement(parser)? {
         return Ok(Syntax::Policy(statement));
+    }
+    if let Some(statement) = function::statement(parser)? {
+        return Ok(Syntax::Function(statement));
     }
     if let Some(statement) = sink::statement(parser)? {
         return Ok(Syntax::Sink(statement));
