@@ -1115,3 +1115,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5162](5162-what-the-first-whole-runs-found.md) What the first whole runs found
 - [5163](5163-few-cases-repeat-a-test.md) Few cases repeat a test
 - [5320](5320-functions-are-inlined-and-versions-compared-by-workers.md) Functions are inlined, and versions are compared by the workers
+- [5340](5340-an-index-is-sorted-in-each-vnode.md) An index is sorted in each of its vnodes
+- [5341](5341-a-scan-keeps-only-what-passes.md) A shared scan keeps only the rows that pass a query's whole condition

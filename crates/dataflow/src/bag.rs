@@ -137,8 +137,8 @@ fn file_by_key<'a>(
         key_bytes.clear();
         ends.clear();
         ends.push(0);
-        for (_, row, _) in changes {
-            layout.rows.write_key(row, &layout.key, &mut key_bytes);
+        for (vnode, row, _) in changes {
+            layout.write_filing_key(*vnode, row, &mut key_bytes);
             ends.push(key_bytes.len());
         }
         let key = |((vnode, ..), ends): (&Change, &[usize])| Key::new(*vnode, &key_bytes[ends[0]..ends[1]]);

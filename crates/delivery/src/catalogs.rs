@@ -73,6 +73,20 @@ impl Version {
         self.access_paths(source).iter().any(|path| visible.confine(lookup, &path.layout).is_some())
     }
 
+    /// Whether an index also gives them in the lookup's order, so that only those within its limit are read.
+    pub fn can_look_up_in_order(&self, source: Source, lookup: &Lookup, visible: &Visible) -> bool {
+        let is_in_order = |layout: &IndexLayout| {
+            let key = layout.places(&*visible.confine(lookup, layout).filter(|asked| **asked == *lookup)?)?.pop()?.key;
+            Some(layout.ranges(lookup, &key).iter().all(|range| range.ordered_columns > 0))
+        };
+        self.access_paths(source).iter().any(|path| is_in_order(&path.layout) == Some(true))
+    }
+
+    /// Whether some index can give the relation's rows in an order.
+    pub fn has_ordered_index(&self, source: Source) -> bool {
+        self.access_paths(source).iter().any(|path| path.layout.is_ordered)
+    }
+
     pub(crate) fn access_paths(&self, source: Source) -> &[AccessPath] {
         let paths = self.access_paths.get_or_init(|| access_paths(&self.catalog)).get(&source.into());
         paths.filter(|_| !matches!(source, Source::Late(_))).map_or(&[], Vec::as_slice)

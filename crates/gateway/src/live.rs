@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use freshet_delivery::{
-    Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, SUBQUERY_PREFIX, Subscription, UnfitQuery,
-    Version,
+    CostlyQueries, Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, SUBQUERY_PREFIX, Subscription,
+    UnfitQuery, Version,
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
@@ -54,6 +54,20 @@ impl fmt::Debug for Subscriber {
 }
 
 impl Gateway {
+    /// Says so if live queries are late because they need more than this gateway's threads for them, and names the
+    /// costliest to those who may `see_names`.
+    pub(crate) fn problem_of_live_queries(&self, see_names: bool) -> Option<String> {
+        let (costliest, version) = (self.delivery.costliest_of_late_queries()?, self.delivery.catalogs().held());
+        let mut problem = format!("gateway {} is overloaded by live queries, which are late", self.name);
+        let is_known = |it: &&CostlyQueries| see_names && version.catalog.defined_in(it.source.into()).is_some();
+        for (at, CostlyQueries { name, source, count, threads }) in costliest.iter().filter(is_known).enumerate() {
+            let (start, relation) =
+                (if at == 0 { "; the costliest are" } else { "," }, version.catalog.describe((*source).into()).0);
+            problem += &format!("{start} {count} named \"{name:.64}\" over \"{relation}\" ({threads:.2} threads)");
+        }
+        Some(problem)
+    }
+
     /// The caller ends it when the grant is revoked.
     pub async fn subscribe(
         &self,
@@ -246,7 +260,11 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
     let LiveSelect { plan, source, columns, declared, key, relations, vacated_name, calls_functions, .. } = select;
     let row_filter = grant.row_filter(&version.catalog, source);
-    let query = Query::new(&plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref());
+    let (stored, filter) = (version.catalog.describe(source.into()).1, row_filter.as_ref());
+    let is_indexed =
+        |it: &Query| !it.finds_hidden_rows() && version.can_look_up_in_order(source, &it.lookup, &it.visible);
+    let query = Query::of_extreme(&plan, source, stored, filter).filter(is_indexed);
+    let query = query.unwrap_or_else(|| Query::new(&plan, source, stored, filter));
     let mut memory = budget.claim();
     memory.resize(query.bytes.saturating_sub(PLAN_BYTES_FREE)).map_err(|why| match why {
         Exhausted::ForNow => Error::overloaded("the plans of other live queries hold this gateway's memory"),

@@ -90,13 +90,14 @@ impl Gateway {
     }
 
     pub fn status(&self) -> Status {
-        self.status_with(self.problems_of_sources())
+        self.status_with(self.problems_of_sources(), self.problem_of_live_queries(true))
     }
 
     /// For those who are no administrators. A source's problem says what it concerns, but not why, which may quote a value.
     pub(crate) fn status_without_reasons(&self) -> Status {
         let concern = |problem: String| problem.split(": ").next().unwrap_or_default().to_owned();
-        self.status_with(self.problems_of_sources().into_iter().map(concern).collect())
+        let concerns = self.problems_of_sources().into_iter().map(concern).collect();
+        self.status_with(concerns, self.problem_of_live_queries(false))
     }
 
     /// Unlike the lag, it errs towards less, so that a gateway whose clock is ahead can still be healthy.
@@ -105,7 +106,7 @@ impl Gateway {
         self.uplink.clock().reached().map_or(Duration::ZERO, |now| now.since(current_until))
     }
 
-    fn status_with(&self, source_problems: Vec<String>) -> Status {
+    fn status_with(&self, source_problems: Vec<String>, of_live_queries: Option<String>) -> Status {
         let (heard, has_leader, sealed) = {
             let cluster = self.uplink.cluster();
             (cluster.status().cloned(), cluster.has_leader(), cluster.sealed_epoch().unwrap_or_default())
@@ -141,6 +142,10 @@ impl Gateway {
                 cluster.state = ClusterState::Overloaded;
             }
         }
+        if of_live_queries.is_some() && cluster.state == ClusterState::Healthy {
+            (cluster.state, cluster.bottleneck) = (ClusterState::Overloaded, of_live_queries.clone());
+        }
+        cluster.problems.extend(of_live_queries);
         cluster.problems.extend(self.access.problem());
         cluster.problems.extend(self.problems_of_worker_access());
         cluster.problems.extend(source_problems);

@@ -5,8 +5,28 @@ use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, NULL, Test, column_of, successor};
 use freshet_scalar::nested::{equals_any_of, listed_items};
 
-/// Adds the conjuncts that can be tested on bytes to `conditions`, and returns the conjunction of the others.
+/// A choice among conditions may have so many, since a worker tests them one by one on every row.
+const CHOICE_CONDITIONS_MAX: usize = 64;
+
+/// Adds the conjuncts that can be tested on bytes to `conditions`, and returns the conjunction of the others. It also adds
+/// the range that a pattern's prefix implies.
 pub fn split(predicate: &Expr, conditions: &mut Vec<Condition>) -> Option<Expr> {
+    let rest = split_by(predicate, conditions, |it| exact_condition(it, &mut { CHOICE_CONDITIONS_MAX }))?;
+    conditions.extend(rest.conjuncts().into_iter().filter_map(|conjunct| Some(by_prefix(conjunct)?.0)));
+    Some(rest)
+}
+
+/// As [`split`], for a row filter. Its conditions each list the values of one column or give their range, which is what
+/// [`freshet_rows::lookup::Visible`] can reason about.
+pub fn split_row_filter(predicate: &Expr, conditions: &mut Vec<Condition>) -> Option<Expr> {
+    split_by(predicate, conditions, condition)
+}
+
+fn split_by(
+    predicate: &Expr,
+    conditions: &mut Vec<Condition>,
+    condition: impl Fn(&Expr) -> Option<Condition>,
+) -> Option<Expr> {
     let mut others = Vec::new();
     for conjunct in predicate.conjuncts() {
         match condition(conjunct) {
@@ -16,6 +36,58 @@ pub fn split(predicate: &Expr, conditions: &mut Vec<Condition>) -> Option<Expr> 
         }
     }
     Expr::all(others)
+}
+
+/// As [`condition`], but it may also be a prefix, or a choice among at most `room` conditions.
+fn exact_condition(expr: &Expr, room: &mut usize) -> Option<Condition> {
+    *room = room.checked_sub(1)?;
+    if let Some(found) = condition(expr).or_else(|| by_prefix(expr).filter(|it| it.1).map(|it| it.0)) {
+        return Some(found);
+    }
+    let alternatives: Vec<Vec<Condition>> = match &expr.kind {
+        ExprKind::Call(Function::Or, args) => {
+            let all = |it: &Expr| it.conjuncts().into_iter().map(|it| exact_condition(it, room)).collect();
+            args.iter().map(all).collect::<Option<_>>()?
+        }
+        ExprKind::Call(Function::Compare(Comparison::NotEq), args) => {
+            let by = |it| compare(&args[0], it, &args[1]).or_else(|| compare(&args[1], it, &args[0]));
+            vec![vec![by(Comparison::Lt)?], vec![by(Comparison::Gt)?]]
+        }
+        _ => return None,
+    };
+    let column = alternatives.iter().flatten().next()?.column;
+    Some(Condition { column, test: Test::AnyOf(alternatives) })
+}
+
+/// The range of the texts that begin as a `LIKE` or a `starts_with` demands, and whether it demands no more.
+fn by_prefix(expr: &Expr) -> Option<(Condition, bool)> {
+    let ExprKind::Call(Function::Named(name), args) = &expr.kind else { return None };
+    let [text @ Expr { ty: Type::Text, .. }, Expr { kind: ExprKind::Literal(Value::Text(pattern)), .. }] = &args[..]
+    else {
+        return None;
+    };
+    let (prefix, is_all) = match &name[..] {
+        "starts_with" => (pattern.clone(), true),
+        "like" => prefix_of_pattern(pattern)?,
+        _ => return None,
+    };
+    let mut from = Codec::keys(&[Type::Text]).encode_values(&[Value::Text(prefix)]);
+    // Its last byte marks the end of the text.
+    from.pop();
+    let below = (!from.is_empty()).then(|| successor(&from))?;
+    Some((between(column_of(text)?, from, below), is_all))
+}
+
+/// What comes before the first wildcard, and whether only a `%` follows. `None` if the pattern is invalid.
+fn prefix_of_pattern(pattern: &str) -> Option<(String, bool)> {
+    let (mut prefix, mut rest, mut chars) = (String::new(), None, pattern.chars());
+    while let Some(next) = chars.next() {
+        match next {
+            '%' | '_' => _ = rest.get_or_insert((next, chars.as_str())),
+            _ => prefix.extend(Some(if next == '\\' { chars.next()? } else { next }).filter(|_| rest.is_none())),
+        }
+    }
+    Some((prefix, rest == Some(('%', ""))))
 }
 
 /// No row passes it.

@@ -15,12 +15,18 @@
 mod arrangement;
 mod conditions;
 mod evaluator;
+mod extremes;
+mod joins;
 mod page;
 mod query;
+mod sifter;
 mod stage;
 mod ties;
 
 pub use arrangement::{Arrangement, ArrangementKey, Probe};
 pub use evaluator::{Evaluator, Stall};
+pub use extremes::lookups_of_extremes;
+pub use joins::{Link, links, reads_once};
 pub use query::{Query, common_lookup, is_light_plan, visible_through};
+pub use sifter::{Sifter, Unsifted};
 pub use stage::{EncodedRowFilter, RowFilter};

@@ -24,6 +24,8 @@ pub struct Paging {
     key_codec: Codec,
     offset: u64,
     limit: u64,
+    /// A row that the page has in place of none.
+    pub row_if_empty: Option<Vec<u8>>,
 }
 
 enum SortKeys {
@@ -44,7 +46,8 @@ impl Paging {
             None => SortKeys::Computed(Evaluator::new(exprs), Codec::rows(input), names.to_vec()),
         };
         let fields = top.order.iter().map(|key| Field::sort(key.expr.ty, key.descending, key.nulls_first));
-        Paging { keys, key_codec: Codec::new(fields), offset: top.offset, limit: top.limit.unwrap_or(u64::MAX) }
+        let (offset, limit) = (top.offset, top.limit.unwrap_or(u64::MAX));
+        Paging { keys, key_codec: Codec::new(fields), offset, limit, row_if_empty: None }
     }
 
     /// How many rows a window starts with.
@@ -132,6 +135,9 @@ impl Window {
             if shown > 0 {
                 page.push(&entry[*key_len..], shown as i64);
             }
+        }
+        if let Some(row) = paging.row_if_empty.as_ref().filter(|_| page.is_empty()) {
+            page.push(row, 1);
         }
         (to_show == 0 || self.bound.is_none()).then_some(page)
     }

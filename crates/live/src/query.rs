@@ -12,6 +12,7 @@ use freshet_scalar::{can_fail, fold, text};
 use crate::arrangement::Probe;
 use crate::conditions;
 use crate::page::Paging;
+use crate::sifter::rest_of_condition;
 use crate::stage::Stage;
 use crate::ties::with_ties_of_view;
 
@@ -43,6 +44,8 @@ pub struct Query {
     pub visible: Visible,
     /// The only conditions that may choose which changes are looked at, if hidden ones can be among those.
     probed: Option<Lookup>,
+    /// What is left of its `WHERE` beyond the lookup's conditions, and the types of the source's columns.
+    pub(crate) rest_of_condition: Option<(Expr, Vec<Type>)>,
 }
 
 pub(crate) enum Body {
@@ -62,7 +65,7 @@ pub(crate) enum Body {
 }
 
 /// The stateless steps at the top of a plan, lowest first, and what is below them.
-fn stateless_steps(mut plan: &Plan) -> (Vec<&Plan>, &Plan) {
+pub(crate) fn stateless_steps(mut plan: &Plan) -> (Vec<&Plan>, &Plan) {
     let mut steps = Vec::new();
     while let Op::Filter(_) | Op::Project(_) = plan.op {
         steps.insert(0, plan);
@@ -71,7 +74,7 @@ fn stateless_steps(mut plan: &Plan) -> (Vec<&Plan>, &Plan) {
     (steps, plan)
 }
 
-fn reads(plan: &Plan, source: Source) -> bool {
+pub(crate) fn reads(plan: &Plan, source: Source) -> bool {
     match (&plan.op, source) {
         (Op::View(id), Source::View(source)) => *id == source,
         (Op::Table(id), Source::Table(source)) | (Op::Late(id), Source::Late(source)) => *id == source,
@@ -89,7 +92,8 @@ pub fn common_lookup(plan: &Plan, source: Source, visible: &Visible) -> Lookup {
 /// What a lookup can tell of the rows that pass a row filter.
 pub fn visible_through(row_filter: Option<&Expr>) -> Visible {
     let mut conditions = Vec::new();
-    let is_partial = row_filter.is_some_and(|it| conditions::split(&fold(it.clone()), &mut conditions).is_some());
+    let is_partial =
+        row_filter.is_some_and(|it| conditions::split_row_filter(&fold(it.clone()), &mut conditions).is_some());
     Visible { conditions, is_partial }
 }
 
@@ -122,7 +126,9 @@ impl Query {
             steps_bytes: 0,
             can_fail: false,
         };
-        if let Some(rest) = row_filter.and_then(|it| conditions::split(&fold(it.clone()), &mut builder.conditions)) {
+        if let Some(rest) =
+            row_filter.and_then(|it| conditions::split_row_filter(&fold(it.clone()), &mut builder.conditions))
+        {
             builder.is_light = is_light(&rest);
             builder.stages.push(Stage::hide(&types, &rest));
         }
@@ -165,6 +171,7 @@ impl Query {
             body,
             visible,
             probed: None,
+            rest_of_condition: rest_of_condition(plan, source).map(|rest| (rest, types)),
         };
         query.filter_first();
         query

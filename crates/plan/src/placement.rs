@@ -20,6 +20,7 @@ const JOIN_VNODES_MIN: usize = 256;
 const JOIN_WIDTH_MAX: u16 = 4;
 /// An aggregate with countless keys uses this many times as many vnodes as one with few.
 const AGGREGATE_SPREAD_MAX: u16 = 16;
+const INDEX_VNODES: u16 = 256;
 /// A pool's width doubles from twice this many workers on, up to [`WIDTH_MAX`].
 const WORKERS_PER_WIDTH: usize = 16;
 const WIDTH_MAX: usize = 32;
@@ -80,11 +81,16 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// That of tables and indexes, and of all views of format 2.
+    /// That of tables, of all views of format 2, and of the indexes up to format 4.
     pub const BY_HASH: Self = Self::on_all_vnodes(0);
 
     pub const fn on_all_vnodes(seed: u32) -> Self {
         Self { seed, vnodes_min: VNODES as u16, vnodes_max: VNODES as u16 }
+    }
+
+    /// For an index. A read in its order seeks once in each vnode, and its rows can't be on more workers than it has vnodes.
+    pub const fn of_index(seed: u32) -> Self {
+        Self { seed, vnodes_min: INDEX_VNODES, vnodes_max: INDEX_VNODES }
     }
 
     /// For a relation that is known to have few rows.

@@ -41,6 +41,12 @@ impl Partitioner {
         self.spread.vnode(key, key_entropy(&self.fields, key), None)
     }
 
+    /// All vnodes that can have keys.
+    pub fn vnodes(&self) -> impl Iterator<Item = Vnode> {
+        let Spread { placement, origin } = self.spread;
+        (0..usize::from(placement.vnodes_max)).map(move |offset| Vnode(((origin + offset) % VNODES) as u16))
+    }
+
     /// The vnode of all keys, if they have the same.
     pub fn only_vnode(&self) -> Option<Vnode> {
         (self.spread.placement.vnodes_max == 1).then(|| self.spread.among(&[], 1))

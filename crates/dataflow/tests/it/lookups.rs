@@ -9,7 +9,7 @@ use freshet_plan::{Type, Value};
 use freshet_protocol::Epoch;
 use freshet_protocol::engine::{ConcurrentReader, Engine};
 use freshet_protocol::results::{Found, OnError, Question, Reply, Source};
-use freshet_rows::lookup::{Condition, Lookup, Test};
+use freshet_rows::lookup::{Collector, Condition, Lookup, NULL, RowLayout, SortColumn, Test};
 use freshet_rows::{Changes, Codec};
 
 use crate::Sql;
@@ -158,4 +158,37 @@ fn the_last_whole_epoch_can_be_looked_up_on_workers_that_began_in_the_middle_of_
     assert!(local.checkpoint_after_steps(1));
     local.crash(3);
     assert!(found(&mut local) == before);
+}
+
+/// The index has several times what one lookup may read.
+#[test]
+fn the_first_rows_of_a_large_index_are_found_as_they_were_at_an_earlier_epoch() {
+    const ROWS: i64 = 400_000;
+    const BASE: i64 = 1 << 60;
+    let mut local = Local::new(2, 0);
+    local.define("CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT); CREATE INDEX by_v ON t (v, k)");
+    local.settle();
+    // Half of the rows tie in `v`.
+    local.insert("t", &(0..ROWS).map(|k| [BASE + k, BASE + k.min(ROWS / 2)]).collect::<Vec<_>>());
+    let epoch = finish_epoch(&mut local);
+    local.insert("t", &[[BASE + ROWS - 1, 0], [BASE + ROWS, BASE + ROWS], [BASE + 8, BASE + ROWS]]);
+    finish_epoch(&mut local);
+
+    let (source, codec) = (Source::View(local.view("by_v")), Codec::rows(&[Type::Int8; 2]));
+    let mut first_keys = |conditions, descending| {
+        let order = [1, 0].map(|column| SortColumn { column, descending, nulls_first: descending, is_spelled: false });
+        let lookup = Lookup { conditions, order: order.into(), limit: Some(3) };
+        let question =
+            Question::Lookups { source, epoch, lookups: vec![lookup.encode().into()], on_error: OnError::Refuse };
+        let mut collector = Collector::new(lookup, RowLayout::new(&[Type::Int8; 2]));
+        for engine in local.engines() {
+            rows(&engine.answer(&question)).iter().for_each(|(row, count)| _ = collector.add(row, count));
+        }
+        Vec::from_iter(collector.finish().rows.iter().map(|(row, _)| codec.values(row).remove(0)))
+    };
+    let keys = |offsets: [i64; 3]| offsets.map(|k| Value::Int(BASE + k));
+    assert_eq!(first_keys(Vec::new(), true), keys([ROWS - 1, ROWS - 2, ROWS - 3]));
+    let from = Codec::keys(&[Type::Int8]).encode_values(&[Value::Int(BASE + 7)]);
+    let range = Condition { column: 1, test: Test::Between { from, below: NULL.into() } };
+    assert_eq!(first_keys(vec![range], false), keys([7, 8, 9]));
 }

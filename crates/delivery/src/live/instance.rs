@@ -76,6 +76,8 @@ pub(super) struct Instance {
     memory: QueryMemory,
     /// When the time that it has used on other threads will have been paid for.
     solvent_at: Instant,
+    /// How long it has waited for other threads and run on them, since it last began to catch up.
+    delay: Duration,
 }
 
 /// One epoch of the source.
@@ -115,6 +117,7 @@ impl Instance {
             probe: live.query.probe(false).into(),
             memory: live.memory(),
             solvent_at: Instant::now(),
+            delay: Duration::ZERO,
         };
         let (mut lookup, mut on_error) = (live.query.lookup.clone(), OnError::Refuse);
         loop {
@@ -187,6 +190,7 @@ impl Instance {
     /// the instance is of no use.
     pub async fn advance(&mut self, live: &LiveQuery, upto: Epoch, bytes_max: usize) -> Result<(Run, Claim), Halt> {
         let (mut run, mut memory) = (self.empty_run(), live.shared.memory.main.claim());
+        self.delay = Duration::ZERO;
         while self.epoch < upto {
             let probe = self.probe.clone();
             let (own, later) = live.source_epochs(self.epoch, upto, &probe).await?;
@@ -196,6 +200,9 @@ impl Instance {
             for source in later {
                 self.skipped_by = source.skipped_by.clone();
                 let changes = self.step(live, &source).await?;
+                if self.delay > super::costs::LATE_AFTER {
+                    *lock(&live.shared.live.last_late) = Some(Instant::now());
+                }
                 // The step may have loaded it afresh, by another team's changes.
                 if self.skipped_by != source.skipped_by {
                     return Err(Halt::Lost);
@@ -389,6 +396,7 @@ impl Instance {
             Crowded,
             Abandoned,
         }
+        let asked = Instant::now();
         let turns = live.shared.live.threads.begin(live.share()).await;
         let followers = live.followers.clone();
         if followers.load(SeqCst) == 0 {
@@ -419,6 +427,8 @@ impl Instance {
         });
         let (outcome, spent) = supervised.await.map_err(|_| live.met_a_bug())?;
         let now = Instant::now();
+        self.delay += now - asked;
+        lock(&live.cost).add(spent);
         self.solvent_at = self.solvent_at.max(now - spent) + 2 * spent;
         match outcome {
             Ok(result) if self.solvent_at <= now + 2 * TIME_DEBT_MAX => Ok(result),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use freshet_live::{Arrangement, Probe, Query};
+use freshet_live::{Arrangement, Probe, Query, Sifter, Unsifted};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::{Epoch, TeamId, Vnode};
@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use super::LiveQuery;
 use super::memory::{Denied, QueryMemory};
+use crate::catalogs::AccessPath;
 use crate::{Delivery, Route, Shared, Version, compute, lock};
 
 pub(super) const TOO_MANY_ROWS: &str = "it needs more rows than this gateway has memory for";
@@ -28,6 +29,10 @@ const QUESTIONS_IN_FLIGHT_MAX: usize = 3;
 const SCANS_IN_FLIGHT_MAX: usize = 2;
 /// A busy worker answers one question an epoch, so this is all that a crowd gets of it. The worker bounds what it reads.
 const LOOKUPS_A_QUESTION_MAX: usize = 4096;
+/// A lookup that finds too many rows by one index tries so many in all, before it scans.
+const PATHS_TRIED_MAX: usize = 2;
+/// A live query that reads across an index and is postponed so often is in a crowd, for which one shared scan costs less.
+const POSTPONEMENTS_MAX: usize = 32;
 /// A page is sorted for the scans of one kind if there are at least this many.
 const SORTING_SCANS_MIN: usize = 8;
 
@@ -102,6 +107,7 @@ struct ScanRequest {
     least: Epoch,
     query: Arc<Query>,
     probe: Probe,
+    sifter: Option<Sifter>,
     collector: Collector,
     memory: QueryMemory,
     reply: oneshot::Sender<(Epoch, Result<Collected, Unread>)>,
@@ -132,20 +138,37 @@ impl Shared {
         follows: Option<&Route>,
         on_error: OnError,
     ) -> Option<(Epoch, Result<Collected, Unread>)> {
-        let is_built = |path: &&crate::catalogs::AccessPath| {
-            path.stored_in == source || path.route.is_published_at(&at, &self.visible.borrow())
-        };
+        let is_built =
+            |path: &&AccessPath| path.stored_in == source || path.route.is_published_at(&at, &self.visible.borrow());
         let built = version.access_paths(source).iter().filter(is_built);
-        let usable = built.filter_map(|path| Some((path, visible.confine(lookup, &path.layout)?)));
+        let mut usable = Vec::from_iter(built.filter_map(|path| Some((path, visible.confine(lookup, &path.layout)?))));
         // A whole key finds one row, so nothing beats it.
-        let (best, asked) = usable.max_by_key(|(path, asked)| {
-            let columns_used = path.layout.ranges(asked).next().map_or(usize::MAX, |range| range.columns_used);
-            (path.stored_in == source, **asked == *lookup, columns_used)
-        })?;
+        usable.sort_by_cached_key(|(path, asked)| {
+            (path.stored_in == source, **asked == *lookup, path.layout.fitness(asked))
+        });
+        for (path, asked) in usable.iter().rev().take(PATHS_TRIED_MAX) {
+            let found = self.look_up_by((source, path), (lookup, asked), &at, follows, on_error).await;
+            if found.is_some() {
+                return found;
+            }
+        }
+        None
+    }
+
+    /// Sends the workers what is `asked` in place of the lookup.
+    async fn look_up_by(
+        self: &Arc<Self>,
+        (source, best): (Source, &AccessPath),
+        (lookup, asked): (&Lookup, &Lookup),
+        at: &Sealed,
+        follows: Option<&Route>,
+        on_error: OnError,
+    ) -> Option<(Epoch, Result<Collected, Unread>)> {
         let place = Place { source: best.stored_in, teams: best.route.teams().collect(), on_error };
         let encoded = Bytes::from(asked.encode());
-        let vnodes: Vec<Vnode> =
-            best.layout.keys(&asked)?.iter().map(|key| best.layout.partitioner.vnode(key)).collect();
+        let vnodes = Vec::from_iter(best.layout.places(asked)?.iter().map(|place| place.vnode));
+        let may_share_scan = follows.is_some() && best.layout.is_read_across(asked);
+        let mut postponements_left = if may_share_scan { POSTPONEMENTS_MAX } else { usize::MAX };
         let (epoch, parts) = loop {
             let (reply, parts) = oneshot::channel();
             let request = KeyRequest {
@@ -160,7 +183,10 @@ impl Shared {
             }
             let (epoch, parts) = parts.await.unwrap_or((at.epoch, Err(Unread::TooOld)));
             match parts {
-                Ok(parts) if parts.contains(&Found::Postponed) => {}
+                Ok(parts) if parts.contains(&Found::TooMany) => return None,
+                Ok(parts) if parts.contains(&Found::Postponed) => {
+                    postponements_left = postponements_left.checked_sub(1)?;
+                }
                 Ok(parts) => break (epoch, parts),
                 // The index was stopped or dropped, which says nothing of what it indexes.
                 Err(Unread::Failed(_)) if best.stored_in != source => return None,
@@ -201,6 +227,8 @@ impl Shared {
                 on_error: place.on_error,
             };
             let mut vnodes: Vec<Vnode> = requests.iter().flat_map(|request| &request.vnodes).copied().collect();
+            vnodes.sort_unstable();
+            vnodes.dedup();
             // A table is never in error, but somebody must say whether it is stopped.
             if vnodes.is_empty() || matches!(place.source, Source::View(_)) {
                 vnodes.push(ViewError::VNODE);
@@ -227,7 +255,8 @@ impl Shared {
         let (source, query) = (live.definition().source, &live.query);
         let ((reply, found), place) = (oneshot::channel(), Place { source, teams: route.teams().collect(), on_error });
         let (probe, collector) = (query.probe(false), Collector::new(lookup.clone(), query.layout.clone()));
-        let request = ScanRequest { least, query: query.clone(), probe, collector, memory: live.memory(), reply };
+        let (sifter, memory) = (Sifter::of(query), live.memory());
+        let request = ScanRequest { least, query: query.clone(), probe, sifter, collector, memory, reply };
         if self.live.lookups.scans.push(&place, request, SCANS_IN_FLIGHT_MAX) {
             tokio::spawn(self.clone().serve_scans(place));
         }
@@ -281,7 +310,9 @@ async fn scan_together(
 ) -> Result<(), Unread> {
     while let Some(pages) = contents.next().await? {
         let (mut taken, bytes) = (std::mem::take(requests), pages.iter().map(Bytes::len).sum::<usize>());
-        let collected = compute(bytes.saturating_mul(taken.len()), move || {
+        let has_expressions = taken.iter().any(|request| request.sifter.is_some());
+        let work = if has_expressions { usize::MAX } else { bytes.saturating_mul(taken.len()) };
+        let collected = compute(work, move || {
             for page in &pages {
                 collect_page(page, &mut taken);
             }
@@ -319,11 +350,23 @@ fn collect_page(page: &Bytes, requests: &mut [ScanRequest]) {
     let shared = kinds.into_iter().filter(|(_, (count, _))| *count >= SORTING_SCANS_MIN);
     let arrangements: HashMap<_, _> =
         shared.map(|(key, (_, query))| (key.clone(), Arrangement::new(page.clone(), &query.layout, key))).collect();
-    for ScanRequest { query, probe, collector, .. } in requests {
+    let mut whole_page = Unsifted::from(&page[..]);
+    for ScanRequest { query, probe, sifter, collector, .. } in requests {
         let rows = (&page[..], probe.key().and_then(|key| arrangements.get(key)));
-        query.pass_visible(
-            |offer| probe.select((&query.lookup, &query.layout), None, rows, offer),
-            |row, count| _ = collector.add(row, count),
-        );
+        let select = |keep: &mut dyn FnMut(&[u8], i64)| {
+            query.pass_visible(|offer| probe.select((&query.lookup, &query.layout), None, rows, offer), keep);
+        };
+        let mut keep = |row: &[u8], count| _ = collector.add(row, count);
+        match sifter {
+            None => select(&mut keep),
+            Some(sifter) if query.lookup.conditions.is_empty() && !query.finds_hidden_rows() => {
+                sifter.sift(&mut whole_page, keep);
+            }
+            Some(sifter) => {
+                let mut selected = Changes::default();
+                select(&mut |row, count| selected.push(row, count));
+                sifter.sift(&mut selected.as_bytes().into(), keep);
+            }
+        }
     }
 }

@@ -11,6 +11,7 @@
 //!   which the readers share fairly (`threads`).
 
 mod arrangements;
+mod costs;
 mod instance;
 mod lookups;
 mod memory;
@@ -36,6 +37,7 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 pub(crate) use arrangements::Arrangements;
+pub use costs::CostlyQueries;
 use instance::{Halt, Instance};
 use memory::{BLAMELESS_BYTES_MAX, QueryMemory};
 use threads::{Share, Threads};
@@ -156,6 +158,8 @@ pub(crate) struct LiveQueries {
     shortage: Mutex<Option<memory::Shortage>>,
     /// Each query that reads `now()` holds a reference.
     over_time: Arc<()>,
+    /// When a query was last late for want of threads.
+    last_late: Mutex<Option<Instant>>,
 }
 
 /// A query that is kept for a poller's next call.
@@ -182,6 +186,7 @@ impl Default for LiveQueries {
             large_steps,
             shortage,
             over_time,
+            last_late: Mutex::default(),
         }
     }
 }
@@ -255,6 +260,7 @@ pub(crate) struct LiveQuery {
     share: Mutex<Share>,
     /// How many [`Following`]s it has.
     followers: Arc<AtomicUsize>,
+    cost: Mutex<costs::Cost>,
 }
 
 /// The epochs after which the output's changes are still wanted, whatever their age.
@@ -367,6 +373,7 @@ impl LiveQuery {
             demand: Mutex::default(),
             share: share.into(),
             followers: Arc::default(),
+            cost: Mutex::default(),
         });
         lock(&shared.live.by_identity).insert(identity, Arc::downgrade(&created));
         Following::new(created)

@@ -34,7 +34,8 @@ const VIEWS: [(&str, &str); 3] = [
 ];
 const INDEXES: &str =
     "CREATE INDEX ON keyed (desk, late DESC); CREATE INDEX ON bag (desk); CREATE INDEX ON t (name, desk, score);
-    CREATE INDEX ON failing (desk, score)";
+    CREATE INDEX ON failing (desk, score); CREATE INDEX ON t (late, id); CREATE INDEX ON keyed (late, id);
+    CREATE INDEX ON bag (late); CREATE INDEX ON keyed (name); CREATE INDEX ON bag (score, late)";
 
 /// For the run with policies. `failing` has none, and reads all rows of `t` on both sides.
 const POLICIES: &str = "
@@ -60,7 +61,7 @@ fn pick<'a>(random: &mut SmallRng, choices: &[&'a str]) -> &'a str {
 fn condition(random: &mut SmallRng) -> String {
     let (desk, late, id) = (random.random_range(0..4), random.random_range(-20..300), random.random_range(0..IDS));
     let (compared, score) = (pick(random, &["<", "<=", ">", ">=", "<>"]), pick(random, &["0", "-1.5", "2"]));
-    match random.random_range(0..17) {
+    match random.random_range(0..22) {
         0..=3 => format!("desk = {desk}"),
         4..=6 => format!("late {compared} {late}"),
         7 => format!("desk IN ({desk}, 3, NULL)"),
@@ -71,6 +72,12 @@ fn condition(random: &mut SmallRng) -> String {
         12 => format!("(desk = {desk} OR {})", pick(random, &["desk = 0", "flag", "desk IS NULL"])),
         13 => format!("late % 9 = {desk}"),
         14 => format!("name {compared} 'a long common prefix 2'"),
+        15 | 16 => format!("(late, id) {compared} ({late}, {id})"),
+        17 => format!("(desk, late, id) {compared} ({desk}, {late}, {id})"),
+        18 => {
+            format!("name LIKE 'a long {}'", pick(random, &["%", "common prefix 2%", "%3", "common prefix _", "\\%%"]))
+        }
+        19 => format!("(late < {late} AND flag OR starts_with(name, 'a long common prefix {desk}'))"),
         _ => pick(random, &["flag", "NOT flag", "late IS NULL", "late IS NOT NULL", "name LIKE '%1'", "1 = 0"]).into(),
     }
 }
@@ -80,17 +87,22 @@ fn query(random: &mut SmallRng) -> (&'static str, String) {
     let conditions: Vec<String> = (0..random.random_range(0..4)).map(|_| condition(random)).collect();
     let filter = if conditions.is_empty() { String::new() } else { format!("WHERE {}", conditions.join(" AND ")) };
     let limit = format!("LIMIT {} OFFSET {}", pick(random, &["0", "1", "5", "20"]), pick(random, &["0", "0", "7"]));
-    let sql = match random.random_range(0..10) {
+    let sql = match random.random_range(0..12) {
         0 => format!("SELECT {} FROM {from} {filter}", pick(random, &["*", "desk, flag", "id, 9 / (late - 777) AS x"])),
         1 => format!("SELECT count(*) AS n, sum(late) AS total, max(name) AS last FROM {from} {filter}"),
         2 => format!("SELECT desk, count(DISTINCT late) AS n FROM {from} {filter} GROUP BY desk ORDER BY 2, 1 LIMIT 3"),
         3 => format!("SELECT flag, min(late) AS least FROM {from} {filter} GROUP BY flag HAVING count(*) > 2"),
+        4 | 5 => {
+            let calls = ["max(late)", "min(late) + 1", "max(name)", "min(score)", "min(late), max(late) AS last"];
+            format!("SELECT {} FROM {from} {filter}", pick(random, &calls))
+        }
         _ => {
             let first = pick(random, &["late", "late", "late", "score", "name", "flag", "desk, late", "late % 10"]);
             let direction = pick(random, &["", "DESC", "DESC NULLS LAST", "NULLS FIRST"]);
             let columns = pick(random, &["id, late", "*", "name, late * 2 AS twice"]);
             let ties = "id, desk, late, score, name, flag";
-            format!("SELECT {columns} FROM {from} {filter} ORDER BY {first} {direction}, {ties} {limit}")
+            let second = pick(random, &["", "id DESC,"]);
+            format!("SELECT {columns} FROM {from} {filter} ORDER BY {first} {direction}, {second} {ties} {limit}")
         }
     };
     (from, sql)
@@ -107,6 +119,22 @@ fn point_query(random: &mut SmallRng) -> (&'static str, String) {
         _ => format!("SELECT id FROM {from} WHERE name = 'a long common prefix {}' AND desk = {desk} {page}", id % 4),
     };
     (from, sql)
+}
+
+/// From a few rows to those that a key or an index finds for them.
+fn join_query(random: &mut SmallRng) -> (&'static str, String) {
+    let (near, far) = *[("t", "keyed"), ("keyed", "t"), ("bag", "t"), ("t", "bag")].choose(random).unwrap();
+    let (few, other) = (condition(random), condition(random));
+    let (near, far) =
+        (format!("(SELECT * FROM {near} WHERE id < 40 AND {few}) a"), format!("(SELECT * FROM {far} WHERE {other}) b"));
+    let on = pick(random, &["b.id = a.late", "b.late = a.id", "b.late = a.desk", "b.late IS NOT DISTINCT FROM a.late"]);
+    let sql = match pick(random, &["JOIN", "LEFT JOIN", "RIGHT JOIN", "EXISTS", "NOT EXISTS"]) {
+        test if test.ends_with("EXISTS") => {
+            format!("SELECT a.id FROM {near} WHERE {test} (SELECT FROM {far} WHERE {on})")
+        }
+        join => format!("SELECT a.id, b.id AS other FROM {near} {join} {far} ON {on}"),
+    };
+    ("t", sql)
 }
 
 /// Numbers as floats, since `-0` ties with `0`.
@@ -192,8 +220,8 @@ async fn read(client: Client, until: Instant, mut random: SmallRng) -> (Vec<Obse
                 has_left = true;
             }
         }
-        for _ in 0..4 {
-            let (from, sql) = if random.random() { query(&mut random) } else { point_query(&mut random) };
+        for _ in 0..8 {
+            let (from, sql) = [query, query, point_query, join_query].choose(&mut random).unwrap()(&mut random);
             if let Ok(Ok(result)) = timeout(Duration::from_secs(5), client.sql(&sql)).await {
                 seen.push((from, sql, result.epoch, answer(result.rows.iter())));
             }

@@ -42,7 +42,10 @@ async fn a_lookup_sees_one_whole_epoch_while_workers_join_die_and_spill() {
         while !is_over.load(Relaxed) {
             let first = 1 + seen.len() % 1000;
             let keys = format!("{first}, {}, {}", first + 1, first + 500);
-            let query = format!("SELECT id, round FROM {relation} WHERE {column} IN ({keys})");
+            let query = match column {
+                "range" => format!("SELECT id, round FROM {relation} WHERE slot >= {first} ORDER BY slot LIMIT 3"),
+                _ => format!("SELECT id, round FROM {relation} WHERE {column} IN ({keys})"),
+            };
             let answer = client.select(&query, loaded).await.unwrap();
             assert_eq!(answer.rows.len(), 3, "{query}: {:?}", answer.rows);
             seen.push(answer);
@@ -69,7 +72,7 @@ async fn a_lookup_sees_one_whole_epoch_while_workers_join_die_and_spill() {
         pause().await;
         is_over.store(true, Relaxed);
     };
-    let readers = join_all([("t", "id"), ("v", "id"), ("v", "slot")].repeat(8).into_iter().map(read));
+    let readers = join_all([("t", "id"), ("v", "id"), ("v", "slot"), ("v", "range")].repeat(8).into_iter().map(read));
     let (rounds, seen, ()) = tokio::join!(write, readers, disturb);
     println!("{} lookups", seen.iter().map(Vec::len).sum::<usize>());
     for answer in seen.iter().flatten() {

@@ -10,6 +10,7 @@ mod explain;
 mod failure;
 mod fair;
 pub(crate) mod forks;
+mod gather;
 mod history;
 mod locks;
 pub(crate) mod members;

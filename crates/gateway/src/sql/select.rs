@@ -1,6 +1,6 @@
 //! A query that runs once, here, over what the workers hold, and what append-only tables retain, at one published epoch.
 //!
-//! Where its conditions give a key or the first column of an index, only those rows are read. Otherwise, one that only
+//! Where a key or an index [finds](super::gather) the rows that matter, only those are read. Otherwise, one that only
 //! filters and projects is a [`Scan`], and is streamed. Any other needs all that it reads from the workers first,
 //! as far as memory allows, since they soon move on from the epoch. The store does not, so its rows are fed as they come.
 //!
@@ -12,7 +12,10 @@ use std::time::Duration;
 
 use freshet_dataflow::Streamed;
 use freshet_delivery::{Route, Version};
-use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, visible_through};
+use freshet_limits::Claim;
+use freshet_live::{
+    Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, lookups_of_extremes, visible_through,
+};
 use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
@@ -26,6 +29,7 @@ use tokio::time::timeout;
 
 use super::buffer::Overlays;
 use super::fair::Permit;
+use super::gather::Gathered;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::rows::announce_copies;
@@ -58,8 +62,10 @@ pub(super) struct Input {
     /// As [`crate::Grant::hides_error_values`].
     pub hides_error_values: bool,
     /// What all rows that matter have in common, if a key or an index finds them.
-    lookup: Option<Lookup>,
-    /// Otherwise, what the workers are to send. The rows of a relation with a policy or with uncommitted writes come whole.
+    pub lookup: Option<Lookup>,
+    /// Lookups that together find all rows that matter, if the query only wants their least or greatest values.
+    pub extremes: Option<Vec<Lookup>>,
+    /// What the workers are to send in a scan. The rows of a relation with a policy or with uncommitted writes come whole.
     pub sieve: Option<Sieve>,
 }
 
@@ -151,8 +157,7 @@ impl Running {
     ) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (stored_sources(&select.plan, version), Arc::new(select));
-        let inputs = self.inputs(version, &select.plan, &sources, moment);
-        let inputs = self.with_sieves(inputs, &select, &overlays).await?;
+        let mut inputs = self.inputs(version, &select.plan, &sources, moment);
         let query = if overlays.is_empty() { self.prepare_lookup(version, &select, &inputs).await? } else { None };
         let mut reading = gateway.reading(version, (&[&select.plan], self.grant()), min_epoch).await?;
         reading.needs_time |= moment.is_some();
@@ -172,16 +177,11 @@ impl Running {
             let started = match by_lookup.transpose() {
                 Some(started) => started,
                 None => {
+                    inputs = self.with_sieves(version, inputs, &select, &overlays).await?;
                     let _turn = self.take_turn().await?;
                     at = readable().await?;
-                    match Scan::of(self, (&select, &overlays), &inputs, routes, at.epoch).await {
-                        Err(stop) => Err(stop),
-                        Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan).await,
-                        Ok(None) => {
-                            self.run_whole(version, (select.clone(), overlays.clone()), &inputs, routes, at.clone())
-                                .await
-                        }
-                    }
+                    let query = (select.clone(), overlays.clone());
+                    self.run_in_general(version, query, &inputs, routes, at.clone()).await
                 }
             };
             match started {
@@ -195,6 +195,24 @@ impl Running {
             }
             reading.route_by(&newest.catalog);
         }
+    }
+
+    async fn run_in_general(
+        &self,
+        version: &Version,
+        (select, overlays): (Arc<Select>, Overlays),
+        inputs: &[Input],
+        routes: &[Route],
+        at: Sealed,
+    ) -> Result<Rows, Stop> {
+        let mut gathered = Gathered::new(self, version, (&select.plan, &overlays), (inputs, routes), at.clone());
+        if !gathered.look_up().await?
+            && let Some(scan) = Scan::of(self, (&select, &overlays), inputs, routes, at.epoch).await?
+        {
+            return Rows::streamed(at.epoch, select.columns.clone(), scan).await;
+        }
+        let read = gathered.read_rest().await?;
+        self.run_whole((select, overlays), read, inputs, routes, at).await
     }
 
     fn inputs(
@@ -212,7 +230,7 @@ impl Running {
             // The workers know nothing of the columns that a transaction has added.
             let width = version.catalog.describe((*source).into()).1.len();
             let lookup = lookup.map(|mut lookup| {
-                lookup.conditions.retain(|condition| condition.column < width);
+                lookup.conditions.retain(|condition| condition.last_column() < width);
                 lookup
             });
             let keeper = match source {
@@ -234,6 +252,7 @@ impl Running {
                 visible,
                 hides_error_values,
                 lookup,
+                extremes: None,
                 sieve: None,
             }
         };
@@ -242,6 +261,7 @@ impl Running {
 
     async fn with_sieves(
         &self,
+        version: &Arc<Version>,
         mut inputs: Vec<Input>,
         select: &Arc<Select>,
         overlays: &Overlays,
@@ -249,13 +269,20 @@ impl Running {
         let is_sieved = |it: &Input| {
             let is_once = inputs.iter().filter(|other| other.source == it.source).count() == 1;
             let is_plain = it.row_filter.is_none() && !overlays.contains_key(&it.source);
-            it.keeper == Keeper::Workers && it.lookup.is_none() && is_plain && is_once
+            it.keeper == Keeper::Workers && it.sieve.is_none() && is_plain && is_once
         };
         let sieved = Vec::from_iter((0..inputs.len()).filter(|at| is_sieved(&inputs[*at])));
         let (is_light, select) = (sieved.is_empty() || is_light_plan(&select.plan), select.clone());
+        let (version, is_only) = (version.clone(), sources(&select.plan).len() == 1);
         let add = move || {
             for at in sieved {
+                let source = inputs[at].source;
                 inputs[at].sieve = Some(sieve(&select.plan, &inputs[at]));
+                if is_only && version.has_ordered_index(source) {
+                    let is_in_order = |it: &Lookup| version.can_look_up_in_order(source, it, &Visible::default());
+                    let extremes = lookups_of_extremes(&select.plan, source, version.catalog.describe(source.into()).1);
+                    inputs[at].extremes = extremes.filter(|lookups| lookups.iter().all(is_in_order));
+                }
             }
             Ok(inputs)
         };
@@ -269,14 +296,18 @@ impl Running {
         select: &Arc<Select>,
         inputs: &[Input],
     ) -> Result<Option<Arc<Query>>> {
-        let [Input { source, row_filter, lookup: Some(_), .. }] = inputs else { return Ok(None) };
+        let [Input { source, row_filter, lookup, .. }] = inputs else { return Ok(None) };
+        if lookup.is_none() && !version.has_ordered_index(*source) {
+            return Ok(None);
+        }
         let is_light = is_light_plan(&select.plan);
-        let (version, select, source, row_filter) = (version.clone(), select.clone(), *source, row_filter.clone());
+        let (in_version, select, source, row_filter) = (version.clone(), select.clone(), *source, row_filter.clone());
         let prepare = move || {
-            Ok(Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref()))
+            Ok(Query::new(&select.plan, source, in_version.catalog.describe(source.into()).1, row_filter.as_ref()))
         };
         let query = if is_light { prepare() } else { self.compute(prepare).await }?;
-        Ok(query.is_simple().then(|| query.into()))
+        let is_found = lookup.is_some() || version.can_look_up(source, &query.lookup, &query.visible);
+        Ok((query.is_simple() && is_found).then(|| query.into()))
     }
 
     /// `None` if the query must be run in one of the general ways after all.
@@ -334,42 +365,18 @@ impl Running {
         found.transpose().map_err(|unread| Stop::of(unread, self.grant().hides_error_values(&version.catalog, source)))
     }
 
+    /// `read` has the rows of the inputs that the workers keep, by their positions.
     async fn run_whole(
         &self,
-        version: &Version,
         (select, overlays): (Arc<Select>, Overlays),
+        (mut read, claim): (Vec<(usize, Vec<Page>)>, Claim),
         inputs: &[Input],
         routes: &[Route],
         at: Sealed,
     ) -> Result<Rows, Stop> {
-        let (mut read, mut claim) = (Vec::new(), self.claim());
         let mut retained = Vec::new();
-        for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
-            if input.row_filter.is_some() && input.keeper == Keeper::Workers {
-                let (lookup, room) =
-                    (common_lookup(&select.plan, input.source, &input.visible), Room::Claimed(&mut claim));
-                let found = self.visible_rows(version, (input, route), &lookup, at.clone(), room);
-                read.extend(found.await?.map(|found| (position, vec![Page::from(found.rows.into_bytes())])));
-                continue;
-            }
-            if let Some(lookup) = &input.lookup
-                && let Some(found) = self.look_up(version, input.source, (lookup, &input.visible), at.clone()).await?
-            {
-                claim.force(claim.bytes() + found.rows.as_bytes().len());
-                read.push((position, vec![Page::from(found.rows.into_bytes())]));
-                continue;
-            }
-            let mut reader = Reader::open(self.gateway(), input, route, at.epoch).await?;
-            if input.keeper != Keeper::Workers {
-                retained.push((position, reader));
-                continue;
-            }
-            let mut all = Vec::new();
-            while let Some(pages) = reader.next().await? {
-                claim.resize_patiently(claim.bytes() + size_of_pages(&pages)).await.map_err(Error::from)?;
-                all.extend(pages);
-            }
-            read.push((position, all));
+        for (position, input) in inputs.iter().enumerate().filter(|(_, input)| input.keeper != Keeper::Workers) {
+            retained.push((position, Reader::open(self.gateway(), input, &routes[position], at.epoch).await?));
         }
         read.sort_by_key(|(_, pages)| size_of_pages(pages));
         let last = retained.last().map(|(position, _)| *position).or(read.last().map(|(position, _)| *position));

@@ -1,9 +1,10 @@
 //! How workers store the rows of a view, an index or a keyed table, and which part of them a lookup has to read.
 
 use freshet_plan::{Catalog, Placement, Type};
+use freshet_protocol::Vnode;
 use freshet_protocol::results::Source;
 
-use super::{Lookup, RowLayout, is_comparable, successor};
+use super::{IndexRange, Lookup, RowLayout, is_comparable};
 use crate::{Field, Partitioner};
 
 /// A lookup that names more keys than this is cheaper as a scan.
@@ -18,21 +19,20 @@ pub struct IndexLayout {
     pub rows: RowLayout,
     pub key: Vec<usize>,
     pub sorted: Vec<usize>,
+    /// Whether each vnode has all its rows in one sequence, sorted by the key first, so that a range of keys can be read.
+    /// Otherwise each key's rows are stored apart.
+    pub is_ordered: bool,
     /// Finds the vnode of a key.
     pub partitioner: Partitioner,
 }
 
-/// The part of one key's entries that a lookup reads, and in which direction.
-#[derive(Debug, Default, PartialEq)]
-pub struct IndexRange {
-    pub from: Vec<u8>,
-    pub below: Option<Vec<u8>>,
-    pub backwards: bool,
-    /// The index's first sorted column that has several values in the range, if the lookup sorts by that column
-    /// first. Once the limit has been reached, reading can then stop as soon as this column's value changes.
-    pub ordered_by: Option<usize>,
-    /// How many of the index's `sorted` columns narrow the range or give the order.
-    pub columns_used: usize,
+/// Where some of a lookup's rows are.
+pub struct Place {
+    pub vnode: Vnode,
+    /// The rows' key. It is empty if they can have any.
+    pub key: Vec<u8>,
+    /// What their entries are stored under.
+    pub filed_under: Vec<u8>,
 }
 
 impl IndexLayout {
@@ -62,23 +62,44 @@ impl IndexLayout {
         };
         let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
         let is_usable = !key.is_empty() && key.iter().chain(&sorted).all(|column| is_comparable(types[*column]));
-        is_usable.then(|| IndexLayout::new(&types, key, sorted, catalog.placement(source)))
+        let placement = catalog.placement(source);
+        let is_index = matches!(source, Source::View(view) if catalog.views[&view].index.is_some());
+        let is_ordered = is_index && placement == Placement::of_index(placement.seed);
+        is_usable.then(|| IndexLayout { is_ordered, ..IndexLayout::new(&types, key, sorted, placement) })
     }
 
     pub(super) fn new(types: &[Type], key: Vec<usize>, sorted: Vec<usize>, placement: Placement) -> IndexLayout {
         let fields: Vec<Field> = key.iter().map(|column| Field::key(types[*column])).collect();
-        IndexLayout { rows: RowLayout::new(types), key, sorted, partitioner: Partitioner::new(placement, &fields) }
+        let partitioner = Partitioner::new(placement, &fields);
+        IndexLayout { rows: RowLayout::new(types), key, sorted, is_ordered: false, partitioner }
     }
 
-    /// Appends what is stored for a row under its key: the `sorted` columns, and then the whole row.
+    /// Appends what a row of this vnode is stored under.
+    pub fn write_filing_key(&self, vnode: Vnode, row: &[u8], out: &mut Vec<u8>) {
+        if self.is_ordered { out.extend(vnode.0.to_be_bytes()) } else { self.rows.write_key(row, &self.key, out) }
+    }
+
+    /// The columns of the key with which each entry begins.
+    fn key_in_entries(&self) -> &[usize] {
+        if self.is_ordered { &self.key } else { &[] }
+    }
+
+    /// Appends what is stored for a row: the columns that it is sorted by, and then the whole row.
     pub fn write_entry(&self, row: &[u8], out: &mut Vec<u8>) {
+        self.rows.write_key(row, self.key_in_entries(), out);
         self.rows.write_key(row, &self.sorted, out);
         out.extend_from_slice(row);
     }
 
     /// The row in an entry.
     pub fn row<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
-        self.sorted.iter().fold(entry, |rest, column| &rest[self.rows.0[*column].len(rest)..])
+        &entry[self.front(entry, usize::MAX).len()..]
+    }
+
+    /// The first so many of the columns that an entry is sorted by.
+    pub fn front<'a>(&self, entry: &'a [u8], columns: usize) -> &'a [u8] {
+        let columns = self.key_in_entries().iter().chain(&self.sorted).take(columns);
+        &entry[..columns.fold(0, |at, column| at + self.rows.0[*column].len(&entry[at..]))]
     }
 
     /// The keys under which the lookup's rows can be. `None` if its conditions don't list the values of every key
@@ -87,41 +108,49 @@ impl IndexLayout {
         self.key.iter().try_fold(vec![Vec::new()], |keys, column| combine(&keys, lookup.values(*column)?, KEYS_MAX))
     }
 
-    /// The ranges of each key's entries in which the lookup's rows can be: one for each combination of the values that it
-    /// lists for the first sorted columns.
-    pub fn ranges(&self, lookup: &Lookup) -> impl Iterator<Item = IndexRange> {
+    /// Whether the lookup lists no keys, but has a range of them or wants only the first ones. It then reads all vnodes.
+    pub fn is_read_across(&self, lookup: &Lookup) -> bool {
+        let helps = |range: &IndexRange| range.is_bounded || range.ordered_columns > 0;
+        self.is_ordered && lookup.values(self.key[0]).is_none() && self.ranges(lookup, &[]).iter().all(helps)
+    }
+
+    /// Where the lookup's rows can be. `None` if they must be found by a scan.
+    pub fn places(&self, lookup: &Lookup) -> Option<Vec<Place>> {
+        let place = |vnode: Vnode, key: Vec<u8>| {
+            let filed_under = if self.is_ordered { vnode.0.to_be_bytes().into() } else { key.clone() };
+            Place { vnode, key, filed_under }
+        };
+        if self.is_read_across(lookup) {
+            return Some(self.partitioner.vnodes().map(|vnode| place(vnode, Vec::new())).collect());
+        }
+        Some(self.keys(lookup)?.into_iter().map(|key| place(self.partitioner.vnode(&key), key)).collect())
+    }
+
+    /// The ranges of entries in which the lookup's rows of a [`Place::key`] can be: those for each combination of the
+    /// values that it lists for the first sorted columns.
+    pub fn ranges(&self, lookup: &Lookup, key: &[u8]) -> Vec<IndexRange> {
+        if key.is_empty() {
+            return IndexRange::all(lookup, &[], 0, &[&self.key[..], &self.sorted].concat());
+        }
         let keys: usize = self.key.iter().map(|column| lookup.values(*column).map_or(1, <[_]>::len)).product();
-        let (mut prefixes, mut fixed) = (vec![Vec::new()], 0);
+        let (mut prefixes, mut fixed) = (vec![if self.is_ordered { key.to_vec() } else { Vec::new() }], 0);
         while let Some(values) = self.sorted.get(fixed).and_then(|column| lookup.values(*column))
             && let Some(longer) = combine(&prefixes, values, KEYS_MAX / keys.max(1))
         {
             (prefixes, fixed) = (longer, fixed + 1);
         }
-        prefixes.into_iter().map(move |prefix| self.range(lookup, prefix, fixed))
+        let (in_prefix, rest) = (self.key_in_entries().len() + fixed, &self.sorted[fixed..]);
+        prefixes.iter().flat_map(|prefix| IndexRange::all(lookup, prefix, in_prefix, rest)).collect()
     }
 
-    /// `prefix` has the values of the first `fixed` sorted columns.
-    fn range(&self, lookup: &Lookup, prefix: Vec<u8>, fixed: usize) -> IndexRange {
-        let mut range = IndexRange { from: prefix.clone(), columns_used: fixed, ..IndexRange::default() };
-        range.below = prefix.iter().any(|byte| *byte < 0xff).then(|| successor(&prefix));
-        let Some(&next) = self.sorted.get(fixed) else { return range };
-        let bounds = lookup.range(next);
-        if let Some((from, below)) = bounds {
-            range.from.extend_from_slice(from);
-            range.below = Some([&prefix[..], below].concat());
-        }
-        let varies = |column: usize| lookup.values(column).is_none_or(|values| values.len() != 1);
-        let first = lookup.order.iter().take_while(|sort| !sort.is_spelled).find(|sort| varies(sort.column));
-        // Entries are stored with NULL last. That gives the lookup's order if it puts NULL at the matching end, or if
-        // its bounds exclude NULL.
-        if let Some(sort) =
-            first.filter(|it| it.column == next && (it.descending == it.nulls_first || bounds.is_some()))
-        {
-            range.backwards = sort.descending;
-            range.ordered_by = Some(next);
-        }
-        range.columns_used += usize::from(bounds.is_some() || range.ordered_by.is_some());
-        range
+    /// How well it suits a lookup that it has [places](IndexLayout::places) for. More is better.
+    pub fn fitness(&self, lookup: &Lookup) -> (bool, usize, usize) {
+        let Some(keys) = self.keys(lookup) else {
+            return (false, 0, self.ranges(lookup, &[]).first().map_or(usize::MAX, IndexRange::fitness));
+        };
+        let listed = self.sorted.iter().take_while(|column| lookup.values(**column).is_some()).count();
+        let first = keys.first().and_then(|key| self.ranges(lookup, key).into_iter().next());
+        first.map_or((true, usize::MAX, 0), |range| (true, listed, range.fitness()))
     }
 }
 

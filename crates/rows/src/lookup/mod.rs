@@ -6,6 +6,7 @@
 
 mod collector;
 mod index;
+mod range;
 mod sieve;
 mod visible;
 
@@ -15,7 +16,8 @@ use freshet_plan::{Element, Expr, ExprKind, Function, Type};
 use serde::{Deserialize, Serialize};
 
 pub use collector::{Collected, Collector};
-pub use index::{IndexLayout, IndexRange};
+pub use index::{IndexLayout, Place};
+pub use range::IndexRange;
 pub use sieve::{Sieve, SievedPage};
 pub use visible::Visible;
 
@@ -36,7 +38,7 @@ pub struct Lookup {
     pub limit: Option<u64>,
 }
 
-/// A test of one column.
+/// A test of one column, or a choice of such tests.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Condition {
     pub column: usize,
@@ -50,6 +52,29 @@ pub enum Test {
     OneOf(Vec<Vec<u8>>),
     /// The value is at least `from`, and less than `below`.
     Between { from: Vec<u8>, below: Vec<u8> },
+    /// The row passes all conditions of one of these alternatives. The column is the first that they test.
+    AnyOf(Vec<Vec<Condition>>),
+}
+
+impl Condition {
+    #[inline]
+    fn matches(&self, layout: &RowLayout, row: &[u8]) -> bool {
+        let key = || layout.key(row, self.column);
+        match &self.test {
+            Test::OneOf(values) => {
+                let key = &*key();
+                values.binary_search_by(|value| value[..].cmp(key)).is_ok()
+            }
+            Test::Between { from, below } => (&from[..]..&below[..]).contains(&&*key()),
+            Test::AnyOf(alternatives) => alternatives.iter().any(|all| all.iter().all(|it| it.matches(layout, row))),
+        }
+    }
+
+    /// The last column that it tests.
+    pub fn last_column(&self) -> usize {
+        let Test::AnyOf(alternatives) = &self.test else { return self.column };
+        alternatives.iter().flatten().map(Condition::last_column).fold(self.column, usize::max)
+    }
 }
 
 /// One column of an order.
@@ -216,13 +241,7 @@ impl Lookup {
     /// Whether a row passes the conditions.
     #[inline]
     pub fn matches(&self, layout: &RowLayout, row: &[u8]) -> bool {
-        self.conditions.iter().all(|Condition { column, test }| {
-            let key = &*layout.key(row, *column);
-            match test {
-                Test::OneOf(values) => values.binary_search_by(|value| value[..].cmp(key)).is_ok(),
-                Test::Between { from, below } => &from[..] <= key && key < &below[..],
-            }
-        })
+        self.conditions.iter().all(|condition| condition.matches(layout, row))
     }
 
     /// The list of values that the conditions allow for a column, if one of them is a [`Test::OneOf`].
@@ -234,7 +253,7 @@ impl Lookup {
     pub fn range(&self, column: usize) -> Option<(&[u8], &[u8])> {
         let ranges = self.tests(column).filter_map(|test| match test {
             Test::Between { from, below } => Some((&from[..], &below[..])),
-            Test::OneOf(_) => None,
+            Test::OneOf(_) | Test::AnyOf(_) => None,
         });
         ranges.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
     }
@@ -256,7 +275,7 @@ impl Lookup {
     }
 
     fn columns(&self) -> impl Iterator<Item = usize> {
-        self.conditions.iter().map(|it| it.column).chain(self.order.iter().map(|it| it.column))
+        self.conditions.iter().map(Condition::last_column).chain(self.order.iter().map(|it| it.column))
     }
 }
 

@@ -33,7 +33,7 @@ impl Visible {
         } else {
             Cow::Owned(self.lookup())
         };
-        layout.keys(&asked).map(|_| asked)
+        (layout.keys(&asked).is_some() || layout.is_read_across(&asked)).then_some(asked)
     }
 
     /// Whether the whole policy is used up in choosing the keys, and the first sorted columns.

@@ -62,7 +62,7 @@ impl Definer<'_> {
                 plan: plan.into(),
                 key: None,
                 pools,
-                placement: freshet_plan::Placement::BY_HASH,
+                placement: freshet_plan::Placement::of_index(self.catalog.next_id),
             }),
             index: Some(indexed.to_vec()),
         })
