@@ -105,9 +105,6 @@ impl Lane {
         }
         self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
-        let mut is_kept = vec![false; owned.len()];
-        keep.iter().for_each(|vnode| is_kept[vnode.index()] = owned[vnode.index()]);
-        self.circuit.cells.restart(layout.checkpoint, |vnode| is_kept[vnode.index()]);
         if keep.is_empty() {
             // A seat may now rest for good, while its process serves other teams.
             self.circuit = Circuit::default();
@@ -172,8 +169,7 @@ impl Lane {
                 forked_for: &layout.forked_for,
             };
             let is_torn = std::mem::take(&mut self.is_torn);
-            let mut spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
-            spares.cells = std::mem::take(&mut self.circuit.cells);
+            let spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
             self.circuit =
                 Circuit::compile(&self.catalog, work.built, &scope, &narrowed, &lapsed, work.is_restoring(), spares)?;
             if self.circuit.narrowings != narrowed {

@@ -5,7 +5,6 @@ use std::cell::RefCell;
 use arrow::array::ArrayRef;
 use freshet_operators::sizes::{BATCH_ROWS, Size};
 use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, Record, StoredInput, Wake, counts};
-use freshet_protocol::step::Fuel;
 use freshet_protocol::{Deadline, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_rowstore::{Block, RowId, Rows, StoredRow};
@@ -13,14 +12,12 @@ use freshet_state::Tables;
 
 use crate::batches::take_batch;
 use crate::cache::Cache;
-use crate::cells::Shelf;
 use crate::erasure::Erasure;
 use crate::join::Chunk;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Update, tag};
 use crate::readers::ReaderSets;
 use crate::registry::{PlanChange, adapt, register};
-use crate::replay::{Limits, Pace};
 use crate::shape::Shape;
 use crate::shards::{IndexedFacts, Shards, slot};
 use crate::watch::Interests;
@@ -31,15 +28,12 @@ const REPLAYED_BYTES_MAX: Size = Size::new(32 << 20);
 const EDITS_MAX: Size = Size::new(4 * BATCH_ROWS_MAX);
 /// Changes of retractable facts are joined together up to about this size.
 const CHANGED_BYTES_MAX: Size = Size::new(1 << 20);
-/// About what is read from disk for one fact, if the others of its page are not replayed.
-const SPILLED_FACT_BYTES: usize = 4096;
 
 pub struct Kernel {
     plan: Plan,
     /// For each path, its number in the state. It is known from the first call on.
     numbers: Option<Vec<u64>>,
     cache: RefCell<Cache>,
-    cells: Shelf,
     erasure: Option<Erasure>,
 }
 
@@ -63,11 +57,11 @@ impl Plan {
 }
 
 impl Kernel {
-    pub fn new(shape: Shape, interests: Interests, cells: Shelf, erasure: Option<Erasure>, append_only: bool) -> Self {
+    pub fn new(shape: Shape, interests: Interests, erasure: Option<Erasure>, append_only: bool) -> Self {
         let term = |term| KeyProgram::new(std::slice::from_ref(term));
         let terms = shape.paths.iter().map(|path| path.window.as_ref().map(term)).collect();
         let plan = Plan { keys: shape.key_programs(), shape, interests, terms, append_only };
-        Self { cache: Cache::new(&plan).into(), cells, erasure, plan, numbers: None }
+        Self { cache: Cache::new(&plan).into(), erasure, plan, numbers: None }
     }
 }
 
@@ -143,10 +137,9 @@ impl Shards<'_> {
         let columns = self.plan.decode(&rows, &roots);
         self.stored.facts.blocks().append(shard, block);
         roots.iter().for_each(|path| self.stored.index_block(*path, shard, &ids, &columns, 1));
-        let (shards, concerns, picks) =
-            (&vec![shard; rows.len()], vec![0; rows.len()], (0..rows.len() as u32).collect());
+        let (shards, concerns) = (&vec![shard; rows.len()], &vec![0; rows.len()]);
         let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
-        self.join(&Chunk { facts: &rows, shards, picks, concerns, sets, edited: None }, out)
+        self.join(&Chunk { facts: &rows, shards, concerns, sets, edited: None }, out)
     }
 
     fn change(&mut self, changes: &[FactChange], out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -171,13 +164,11 @@ impl Shards<'_> {
         };
         let updated: Vec<usize> = (0..changes.len() - 1).filter(is_update).flat_map(|old| [old, old + 1]).collect();
         let versions: Vec<&[u8]> = updated.iter().map(|at| changes[*at].row.bytes).collect();
-        let mut sets = interests.facts.concerned(&self.plan.shape.fact_types, &versions).sets;
+        let mut sets = interests.facts.concerned(&self.plan.shape.fact_types, &versions);
         let mut of_fact = vec![sets.len() as u32; rows.len()];
         sets.push(&interests.running);
         updated.iter().zip(0..).for_each(|(at, set)| of_fact[*at] = set);
-        let (picks, concerns) =
-            (0..).zip(of_fact).filter(|(_, set)| sets.has_any(*set as usize)).unzip::<u32, _, _, _>();
-        self.join(&Chunk { facts: &rows, shards: &shards, picks, concerns, sets: &sets, edited: None }, out)
+        self.join(&Chunk { facts: &rows, shards: &shards, concerns: &of_fact, sets: &sets, edited: None }, out)
     }
 
     /// No reader wants the block's facts any more, so they go without a word.
@@ -197,7 +188,7 @@ impl Shards<'_> {
         from: RowId,
         out: &mut dyn Emit,
     ) -> Result<usize, OverBudget> {
-        let Some((shard, next)) = self.edit(path, &updates(records), Pace::InSteps(from), out)? else {
+        let Some((shard, next)) = self.edit(path, &updates(records), from, out)? else {
             return Ok(records.len());
         };
         let mut begun = Vec::new();
@@ -205,42 +196,6 @@ impl Shards<'_> {
         records.iter().filter(|it| it.vnode == shard).for_each(|record| varint::put_bytes(&mut begun, record.bytes));
         out.defer(shard, &[&Update::head(tag::CURSOR, path), &begun]);
         Ok(records.partition_point(|record| record.vnode <= shard))
-    }
-
-    /// Applies those of a path's edits that are of heavy keys, each key's in all shards at once, for as long as there is fuel.
-    /// Returns the other edits.
-    fn edit_heavy<'r>(
-        &mut self,
-        path: usize,
-        records: &[Record<'r>],
-        limits: Limits,
-        out: &mut dyn Emit,
-    ) -> Result<Vec<Record<'r>>, OverBudget> {
-        let (edits, mut is_done) = (updates(records), vec![false; records.len()]);
-        let keys = edits.iter().map(|edit| self.cells.borrow().heavy[path].key(edit.key));
-        let mut heavy: Vec<(u32, usize)> = keys.zip(0..).filter(|(key, _)| *key != 0).collect();
-        heavy.sort_unstable();
-        let by_key = Vec::from_iter(heavy.chunk_by(|a, b| a.0 == b.0));
-        let mut batches = Vec::from_iter(by_key.chunks(BATCH_ROWS.get()));
-        while let Some(batch) = batches.pop().filter(|_| out.has_fuel()) {
-            let mut positions = Vec::from_iter(batch.iter().copied().flatten().map(|(_, at)| *at));
-            positions.sort_unstable();
-            let own = Vec::from_iter(positions.iter().map(|at| edits[*at]));
-            if self.edit(path, &own, Pace::AtOnce(limits), out)?.is_none() {
-                positions.into_iter().for_each(|at| is_done[at] = true);
-            } else if batch.len() > 1 {
-                batches.extend(batch.chunks(batch.len().div_ceil(4)));
-            }
-            out.work(&[])?;
-        }
-        Ok(records.iter().zip(is_done).filter(|(_, is_done)| !is_done).map(|(record, _)| *record).collect())
-    }
-
-    /// What fits into a step with this much fuel.
-    fn limits(&self, fuel: Fuel) -> Limits {
-        let fact_bytes = self.cells.borrow().fact_bytes.max(if self.have_spilled { SPILLED_FACT_BYTES } else { 1 });
-        let facts = fuel.rows.min(fuel.bytes / fact_bytes as u64);
-        Limits { facts: facts as usize, records: fuel.rows as usize }
     }
 
     /// Works on some of the first of these messages, which are all of one phase. Returns how many.
@@ -300,10 +255,8 @@ impl Operator for Kernel {
             // A shard without facts has no copies either.
             (self.numbers, due) = (Some(numbers), Some((change, context.tables.map(slot::PAGES).vnodes())));
         }
-        let mut cells = RefCell::new(self.cells.take().expect("no step follows one that was given up"));
-        cells.get_mut().begin_step(context.tables.step(), context.tables.oldest());
         let numbers = self.numbers.as_deref().unwrap_or_default();
-        let mut shards = Shards::open(&self.plan, numbers, (&self.cache, &cells), context.tables);
+        let mut shards = Shards::open(&self.plan, numbers, &self.cache, context.tables);
         let records = adapt(due, records, out, |shard, change, out| shards.adapt(shard, change, out))?;
         records.sort_by_cached_key(|record| {
             let (tag, path) = phase(record);
@@ -311,17 +264,8 @@ impl Operator for Kernel {
             let rank = if tag == tag::CURSOR { tag::EDIT } else { tag };
             u64::from(rank) << 48 | (path as u64) << 32 | u64::from(tag) << 16 | u64::from(record.vnode.0)
         });
-        let (mut has_fuel, fuel) = (true, out.fuel());
+        let mut has_fuel = true;
         for mut rest in records.chunk_by(|a, b| phase(a) == phase(b)) {
-            let others;
-            if let (tag::EDIT, path) = phase(&rest[0])
-                && has_fuel
-                && cells.borrow().heavy[path].has_any()
-            {
-                others = shards.edit_heavy(path, rest, shards.limits(fuel), out)?;
-                has_fuel = others.len() == rest.len() || out.has_fuel();
-                rest = &others;
-            }
             while has_fuel && !rest.is_empty() {
                 if let Some(erasure) = self.erasure.as_mut().filter(|_| rest[0].bytes[0] == tag::BLOCK) {
                     erasure.note_appended(context, rest[0].vnode, Block::read(&rest[0].bytes[1..]));
@@ -342,14 +286,13 @@ impl Operator for Kernel {
         }
         let cache_bytes_max = shards.cache_bytes_max;
         drop(shards);
-        let (cache, mut cells) = (self.cache.get_mut(), cells.into_inner());
+        let cache = self.cache.get_mut();
         // Until a later step, some shards are ahead of others, and their copies differ.
-        if cells.end_step() || !records.is_empty() && out.has_backlog() {
+        if !records.is_empty() && out.has_backlog() {
             *cache = Cache::new(&self.plan);
         }
         cache.trim(&self.plan, cache_bytes_max);
-        context.tables.hold_cache(cache.footprint() + cells.footprint());
-        self.cells.put(cells);
+        context.tables.hold_cache(cache.footprint());
         Ok(())
     }
 

@@ -21,6 +21,8 @@ pub struct KeyProgram {
     pub columns: BTreeSet<usize>,
     /// The column whose field in a row has the very bytes of the key, if there is one.
     pub as_field: Option<usize>,
+    /// Whether the key is one integer.
+    pub is_integer: bool,
 }
 
 /// Encoded keys.
@@ -51,6 +53,7 @@ impl KeyProgram {
         };
         Self {
             as_field,
+            is_integer: matches!(key, [only] if is_integer(only)),
             programs: key.iter().map(Program::compile).collect(),
             codec: Codec::keys(&Vec::from_iter(key.iter().map(|expr| expr.ty))),
             columns: key.iter().flat_map(Expr::columns).collect(),
@@ -129,6 +132,7 @@ impl DistinctKeys {
 }
 
 /// Keys of a shard's tables. Each is the number of a path, and then a key of that path's dimension.
+#[derive(Default)]
 pub struct StoredKeys {
     bytes: Vec<u8>,
     ends: Vec<(Vnode, usize)>,
@@ -136,14 +140,16 @@ pub struct StoredKeys {
 
 impl StoredKeys {
     pub fn new<'a>(number: u64, keys: impl IntoIterator<Item = (Vnode, &'a [u8])>) -> Self {
-        let mut bytes = Vec::new();
-        let write = |(shard, key)| {
-            varint::put(&mut bytes, number);
-            bytes.extend_from_slice(key);
-            (shard, bytes.len())
-        };
-        let ends = keys.into_iter().map(write).collect();
-        Self { bytes, ends }
+        let mut this = Self::default();
+        keys.into_iter().for_each(|(shard, key)| this.push(number, shard, |bytes| bytes.extend_from_slice(key)));
+        this
+    }
+
+    #[inline]
+    pub fn push(&mut self, number: u64, shard: Vnode, write_key: impl FnOnce(&mut Vec<u8>)) {
+        varint::put(&mut self.bytes, number);
+        write_key(&mut self.bytes);
+        self.ends.push((shard, self.bytes.len()));
     }
 
     pub fn hashed(&self) -> Vec<Key<'_>> {

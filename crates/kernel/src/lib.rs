@@ -5,7 +5,6 @@
 
 mod batches;
 mod cache;
-mod cells;
 mod dimension;
 mod erasure;
 mod facts;
@@ -19,8 +18,10 @@ mod registry;
 mod replay;
 mod shape;
 mod shards;
+mod slots;
 mod store;
 mod unwanted;
+mod values;
 mod watch;
 mod window;
 
@@ -29,8 +30,6 @@ use std::collections::BTreeMap;
 use freshet_operators::{Built, Input};
 use freshet_plan::{Catalog, Graph, NodeId, Stream, Task};
 
-pub use crate::cells::KeptCells;
-use crate::cells::{Cells, WithRollups};
 use crate::erasure::Erasure;
 use crate::readers::Member;
 use crate::shape::Shape;
@@ -43,21 +42,16 @@ pub struct Kernels<'a> {
     kernels: BTreeMap<NodeId, (Shape, Vec<Member<'a>>)>,
     /// For each [`Task::Facts`] that has been built, whether its input is append-only.
     append_only: BTreeMap<NodeId, bool>,
-    /// Those of the thread's last circuit, and those of the kernels that have been built.
-    former_cells: KeptCells,
-    pub cells: KeptCells,
 }
 
 impl<'a> Kernels<'a> {
-    pub fn of(graph: &'a Graph, catalog: &'a Catalog, former_cells: KeptCells) -> Self {
+    pub fn of(graph: &'a Graph, catalog: &'a Catalog) -> Self {
         let shaped = |(id, members): (NodeId, Vec<Member<'a>>)| (id, (Shape::of(graph, id, &members), members));
         Self {
             graph,
             catalog,
             kernels: readers::by_kernel(graph).into_iter().map(shaped).collect(),
             append_only: BTreeMap::new(),
-            former_cells,
-            cells: KeptCells::default(),
         }
     }
 
@@ -76,14 +70,9 @@ impl<'a> Kernels<'a> {
             Task::Kernel(_) => {
                 let (shape, members) = &self.kernels[&id];
                 let interests = Interests::new(members, shape, is_read);
-                let readers =
-                    members.iter().map(|it| (self.graph.nodes[&it.stream.node].clone(), it.stream.output as usize));
-                let cells = Cells::new(readers, &interests.running, shape, self.catalog.strategy);
-                let cells = self.cells.add(shape.facts, cells, &mut self.former_cells);
                 Box::new(kernel::Kernel::new(
                     shape.clone(),
                     interests,
-                    cells,
                     self.erasure(shape, members),
                     self.append_only[&shape.facts],
                 ))
@@ -103,26 +92,6 @@ impl<'a> Kernels<'a> {
         retained.kept_since.keys().for_each(|column| is_kept[*column] = true);
         is_kept.truncate(shape.fact_types.len());
         Some(Erasure::new(self.catalog.tables.get(&retained.table).and_then(|table| table.retention), is_kept))
-    }
-
-    /// Has what computes a node take the rows of cells too, if the node reads a kernel.
-    pub fn with_rollups(&self, id: NodeId, built: Built) -> Built {
-        let node = &self.graph.nodes[&id];
-        match (built, node.inputs.first().and_then(|input| self.kernels.get(&input.node))) {
-            (Built::Stateless(joined), Some((shape, members))) => {
-                let first_reader = members.partition_point(|member| member.stream.node < id);
-                Built::Stateless(Box::new(WithRollups::new(joined, node.clone(), shape.clone(), first_reader)))
-            }
-            (built, _) => built,
-        }
-    }
-
-    /// A hash of what [`Kernels::with_rollups`] takes from the graph, beside the node and its [`Input`].
-    pub fn layout(&self, id: NodeId) -> u64 {
-        let kernel = self.graph.nodes[&id].inputs.first().and_then(|input| self.kernels.get(&input.node));
-        let paths = kernel.iter().flat_map(|(shape, _)| &shape.paths);
-        let bytes = paths.flat_map(|path| (2 * path.first_column + usize::from(path.window.is_some())).to_le_bytes());
-        freshet_rows::key_hash(&Vec::from_iter(bytes))
     }
 
     /// As [`Input::concerns`], for a node's input.

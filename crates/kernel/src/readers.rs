@@ -64,26 +64,6 @@ impl Readers {
         self.0[reader / 64] |= 1 << (reader % 64);
     }
 
-    pub fn contains(&self, reader: usize) -> bool {
-        self.0[reader / 64] >> (reader % 64) & 1 == 1
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = usize> {
-        let rests = |word: u64| std::iter::successors(Some(word), |rest| Some(rest & rest.wrapping_sub(1)));
-        let bits = move |word| rests(word).take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize);
-        self.0.iter().enumerate().flat_map(move |(at, word)| bits(*word).map(move |bit| 64 * at + bit))
-    }
-
-    pub fn retain(&mut self, mut is_kept: impl FnMut(usize) -> bool) {
-        let all = std::mem::replace(self, self.cleared());
-        all.iter().filter(|reader| is_kept(*reader)).for_each(|reader| self.insert(reader));
-    }
-
-    /// Those that are in the set too.
-    pub fn among(&self, set: &[u64]) -> Self {
-        Self(self.0.iter().zip(set).map(|(own, other)| own & other).collect())
-    }
-
     pub fn overlaps(&self, other: &Self) -> bool {
         self.0.iter().zip(&other.0).any(|(own, other)| own & other != 0)
     }
@@ -129,15 +109,6 @@ impl ReaderSets {
         &mut self.bits[at * self.words..][..self.words]
     }
 
-    #[inline]
-    pub fn contains(&self, at: usize, reader: usize) -> bool {
-        self.bits[at * self.words + reader / 64] >> (reader % 64) & 1 == 1
-    }
-
-    pub fn copy(&mut self, from: usize, to: usize) {
-        self.bits.copy_within(from * self.words..(from + 1) * self.words, to * self.words);
-    }
-
     pub fn has_any(&self, at: usize) -> bool {
         self.get(at).iter().any(|word| *word != 0)
     }
@@ -147,12 +118,6 @@ impl ReaderSets {
         let mut all = vec![0; self.words];
         sets.for_each(|set| all.iter_mut().zip(self.get(set)).for_each(|(all, word)| *all |= word));
         Readers(all)
-    }
-
-    /// Those of some readers that are in all of these sets.
-    pub fn intersection(&self, sets: &[usize], mut readers: Readers) -> Readers {
-        sets.iter().for_each(|set| readers.0.iter_mut().zip(self.get(*set)).for_each(|(all, word)| *all &= word));
-        readers
     }
 
     /// The positions of the sets that occur among these.

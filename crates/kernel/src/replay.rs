@@ -33,34 +33,17 @@ struct Found {
 /// Where a replay goes on in a later step. The shards before this one are done.
 pub type Cursor = (Vnode, RowId);
 
-/// How edits are applied.
-#[derive(Clone, Copy)]
-pub enum Pace {
-    /// For as long as there is fuel, and only by replaying facts. Those before this id have been replayed already.
-    InSteps(RowId),
-    /// All in this step, which lets them move cells. If that would pass the limits, none is begun.
-    AtOnce(Limits),
-}
-
-#[derive(Clone, Copy)]
-pub struct Limits {
-    /// Of the facts that are replayed for readers without cells.
-    pub facts: usize,
-    /// Of those that moved cells can make.
-    pub records: usize,
-}
-
 impl Referrers<'_> {
-    /// The facts that reach those of the edited copies that concern anybody, unless they are too many.
+    /// The facts that reach those of the edited copies that concern anybody.
     fn find_facts(
         &mut self,
         postings: &mut Postings,
         mut path: usize,
         edits: &[Update],
         sets: &ReaderSets,
-        (from, facts_max): (RowId, usize),
+        from: RowId,
         out: &mut dyn Emit,
-    ) -> Result<Option<Vec<Found>>, OverBudget> {
+    ) -> Result<Vec<Found>, OverBudget> {
         let has_readers = |old: &u32| sets.has_any(*old as usize) || sets.has_any(*old as usize + 1);
         let mut concerns: Vec<u32> = (0..2 * edits.len() as u32).step_by(2).filter(has_readers).collect();
         let keys = concerns.iter().map(|old| edits[*old as usize / 2]).map(|edit| (edit.shard, edit.key));
@@ -78,11 +61,8 @@ impl Referrers<'_> {
         prepare(&mut postings.bag, &keys, out)?;
         for (key, concern) in prefetched(&postings.bag, &keys).zip(concerns) {
             postings.visit(key, from, |id| found.push(Found { id, shard: key.vnode(), concern }));
-            if found.len() > facts_max {
-                return Ok(None);
-            }
         }
-        Ok(Some(found))
+        Ok(found)
     }
 }
 
@@ -99,61 +79,28 @@ fn prefetched<'k>(bag: &Bag, keys: &[Key<'k>]) -> impl Iterator<Item = Key<'k>> 
 }
 
 impl Shards<'_> {
-    /// Applies edits, which are in the order of their shards.
+    /// Applies edits, which are in the order of their shards, for as long as there is fuel. The facts before `from` have been
+    /// replayed already.
     pub fn edit(
         &mut self,
         path: usize,
         edits: &[Update],
-        pace: Pace,
+        from: RowId,
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
-        let (shape, from) = (&self.plan.shape, if let Pace::InSteps(from) = pace { from } else { RowId(0) });
+        let shape = &self.plan.shape;
         let stored = StoredKeys::new(self.numbers[path], edits.iter().map(|edit| (edit.shard, edit.key)));
         let versions: Vec<&[u8]> =
             copies_of(&self.copies, &stored.hashed()).zip(edits).flat_map(|(old, it)| [old, it.row]).collect();
-        let (mut shares, cursor);
-        if self.plan.terms[path].is_some() {
+        let cursor = if self.plan.terms[path].is_some() {
             let (sets, versions, found) = self.find_passed(path, edits, &versions, from);
-            shares = Vec::new();
-            cursor = self.replay(found, &sets, Edited { path, versions: &versions, shares: &[] }, pace, out)?;
+            self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         } else {
-            let mut concerns = self.plan.interests.paths[path].concerned(&shape.paths[path].types, &versions);
-            let (mut cells, mut moves, mut facts_max) = (self.cells.borrow_mut(), None, usize::MAX);
-            shares = cells.shares(path, edits);
-            if let Pace::AtOnce(limits) = pace {
-                facts_max = limits.facts;
-                if moves.insert(cells.plan_moves((shape, path), (&shares, &versions), &mut concerns)).records
-                    > limits.records
-                {
-                    return Ok(Some((edits[0].shard, from)));
-                }
-            }
-            cells.widen(path, &shares, &mut concerns);
-            let found = self.referrers.find_facts(
-                &mut self.stored.postings,
-                path,
-                edits,
-                &concerns.sets,
-                (from, facts_max),
-                out,
-            )?;
-            let Some(found) = found else { return Ok(Some((edits[0].shard, from))) };
-            moves.map_or(Ok(()), |moves| cells.emit_moves(path, &moves, out))?;
-            if from == RowId(0) && !found.is_empty() {
-                let mut facts = vec![0; edits.len()];
-                found.iter().for_each(|fact| facts[fact.concern as usize / 2] += 1);
-                cells.promote((shape, path), (edits, &facts), &mut shares, &concerns);
-                cells.widen(path, &shares, &mut concerns);
-            }
-            shares.iter().filter(|share| **share != 0).for_each(|share| cells.heavy[path].unsettle(*share));
-            drop(cells);
-            let edited = Edited { path, versions: &versions, shares: &shares };
-            cursor = self.replay(found, &concerns.sets, edited, pace, out)?;
-        }
+            let sets = self.plan.interests.paths[path].concerned(&shape.paths[path].types, &versions);
+            let found = self.referrers.find_facts(&mut self.stored.postings, path, edits, &sets, from, out)?;
+            self.replay(found, &sets, Edited { path, versions: &versions }, out)?
+        };
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
-        for (share, edit) in shares.into_iter().zip(&edits[..done]).filter(|(share, _)| *share != 0) {
-            self.cells.borrow_mut().heavy[path].settle(share, edit.row);
-        }
         let children = &shape.paths[path].children;
         self.referrers.link(path, children, &edits[..done], versions[..2 * done].to_vec(), &[-1, 1]);
         self.set_copies(path, &edits[..done], tag::EDIT);
@@ -196,7 +143,6 @@ impl Shards<'_> {
         mut found: Vec<Found>,
         sets: &ReaderSets,
         edited: Edited,
-        pace: Pace,
         out: &mut dyn Emit,
     ) -> Result<Option<Cursor>, OverBudget> {
         found.chunk_by_mut(|a, b| a.shard == b.shard).for_each(sort_by_id);
@@ -204,7 +150,7 @@ impl Shards<'_> {
         // Each step lists the facts anew, so it must get through a fair part of them.
         let chunk_facts = chunk_facts.min((out.fuel().rows as usize).max(found.len() / 4 + 1));
         for (number, found) in found.chunks_mut(chunk_facts).enumerate() {
-            if number > 0 && matches!(pace, Pace::InSteps(_)) && !out.has_fuel() {
+            if number > 0 && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
             // Each bound of a window has readers of its own, who need far fewer columns than all of them together.
@@ -230,7 +176,6 @@ impl Shards<'_> {
         edited: Edited,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
-        let has_any: Vec<bool> = (0..sets.len()).map(|set| sets.has_any(set)).collect();
         let (facts, page_bytes) =
             self.stored.facts.read(&Vec::from_iter(found.iter().map(|fact| (fact.shard, fact.id))));
         // A page that comes from disk stays in memory until the step ends.
@@ -238,17 +183,8 @@ impl Shards<'_> {
         out.has_read(facts.len(), bytes);
         for facts in &facts.parts(2 * BATCH_BYTES_MAX) {
             let found = found.split_off(..facts.len()).expect("each fact was found");
-            let (mut picks, mut concerns, mut len) = (vec![0; 2 * found.len()], vec![0; 2 * found.len()], 0);
-            for side in 0..2 {
-                for (at, fact) in found.iter().enumerate() {
-                    (picks[len], concerns[len]) = (at as u32, fact.concern + side);
-                    len += usize::from(has_any[(fact.concern + side) as usize]);
-                }
-            }
-            picks.truncate(len);
-            concerns.truncate(len);
-            let shards = &Vec::from_iter(found.iter().map(|fact| fact.shard));
-            self.join(&Chunk { facts, shards, picks, concerns, sets, edited: Some(edited) }, out)?;
+            let (shards, concerns): (Vec<_>, Vec<_>) = found.iter().map(|fact| (fact.shard, fact.concern)).unzip();
+            self.join(&Chunk { facts, shards: &shards, concerns: &concerns, sets, edited: Some(edited) }, out)?;
         }
         Ok(())
     }

@@ -11,7 +11,6 @@ use freshet_rowstore::{Postings, Presence, Ranges, RowId, decode};
 use freshet_state::{Bag, Key, Map, PREFETCH_KEYS, Tables};
 
 use crate::cache::Cache;
-use crate::cells::Cells;
 use crate::kernel::Plan;
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
@@ -19,7 +18,7 @@ use crate::registry::PlanChange;
 use crate::store::Store;
 
 /// The size that a kernel's cache may reach while memory is plentiful.
-const CACHE_BYTES_MAX: Size = Size::new(4 << 20);
+const CACHE_BYTES_MAX: Size = Size::new(16 << 20);
 
 /// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
 /// order.
@@ -56,7 +55,6 @@ pub struct Shards<'a> {
     pub cache: &'a RefCell<Cache>,
     /// The cache is dropped once it is larger than this.
     pub cache_bytes_max: usize,
-    pub cells: &'a RefCell<Cells>,
     pub have_spilled: bool,
 }
 
@@ -175,20 +173,13 @@ impl Referrers<'_> {
 }
 
 impl<'a> Shards<'a> {
-    pub fn open(
-        plan: &'a Plan,
-        numbers: &'a [u64],
-        (cache, cells): (&'a RefCell<Cache>, &'a RefCell<Cells>),
-        tables: Tables<'a>,
-    ) -> Self {
-        let cache_bytes_max = CACHE_BYTES_MAX.get().min(tables.cache_room() / 2);
-        cells.borrow_mut().bytes_max = tables.cache_room() - cache_bytes_max;
+    pub fn open(plan: &'a Plan, numbers: &'a [u64], cache: &'a RefCell<Cache>, tables: Tables<'a>) -> Self {
+        let cache_bytes_max = CACHE_BYTES_MAX.get().min(tables.cache_room());
         Self {
             plan,
             numbers,
             cache,
             cache_bytes_max,
-            cells,
             have_spilled: tables.have_spilled(),
             stored: IndexedFacts::open(plan, numbers, tables),
             copies: tables.map(slot::COPIES),
@@ -199,18 +190,12 @@ impl<'a> Shards<'a> {
     /// Stores or removes copies, as the tag of their messages says.
     pub fn set_copies(&mut self, path: usize, updates: &[Update], tag: u8) {
         let stored = StoredKeys::new(self.numbers[path], updates.iter().map(|update| (update.shard, update.key)));
-        let cells = &mut *self.cells.borrow_mut();
-        match tag {
-            tag::LOAD if !cells.is_first_epoch() => updates.iter().for_each(|update| cells.heavy[path].follow(*update)),
-            tag::DROP => updates.iter().for_each(|update| cells.heavy[path].unfollow(*update)),
-            _ => {}
-        }
-        let (len, slots) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
+        let (len, cached) = (self.copies.prefetch_keys(), &mut self.cache.borrow_mut().paths[path]);
         for (keys, updates) in stored.hashed().chunks(len).zip(updates.chunks(len)) {
             self.copies.prefetch(keys);
             for (key, update) in keys.iter().zip(updates) {
                 if tag != tag::LOAD {
-                    slots.invalidate(update.key);
+                    cached.invalidate(update.key, tag == tag::DROP);
                 }
                 if tag != tag::DROP { self.copies.put(*key, update.row) } else { self.copies.remove(*key) }
             }

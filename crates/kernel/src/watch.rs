@@ -41,23 +41,6 @@ pub struct Interest {
     pub window: Window,
 }
 
-/// The readers that some edits concern.
-pub struct Concerns {
-    /// For each edit, those that want its facts joined to the old version, and then those that want them joined to the new one.
-    pub sets: ReaderSets,
-    /// For each edit, those that follow a lookup whose key it changes.
-    pub rekeyed: ReaderSets,
-}
-
-impl Concerns {
-    /// The readers that an edit concerns only by the edited row's own values.
-    pub fn of_values(&self, edit: usize) -> Readers {
-        let mut readers = self.sets.union(2 * edit..2 * edit + 2);
-        self.rekeyed.union(edit..=edit).remove_from(&mut readers.0);
-        readers
-    }
-}
-
 struct Watch {
     program: Program,
     columns: Vec<usize>,
@@ -170,12 +153,12 @@ impl Interest {
         this
     }
 
-    /// Each edit has its old version, and then its new one.
-    pub fn concerned(&self, types: &[Type], versions: &[&[u8]]) -> Concerns {
+    /// For each edit, the readers that want its facts joined to the old version, and then those that want them joined to the new
+    /// one. `versions` has those two of each.
+    pub fn concerned(&self, types: &[Type], versions: &[&[u8]]) -> ReaderSets {
         let (len, fields) = (versions.len(), split(types, versions.to_vec(), |_| true));
         let (mut concerned, mut has_changed) =
             (ReaderSets::repeat(&self.readers.cleared(), len), vec![false; types.len()]);
-        let mut rekeyed = ReaderSets::repeat(&self.readers.cleared(), len / 2);
         let mut add =
             |readers: &Readers, old: usize| (old..old + 2).for_each(|at| readers.add_to(concerned.get_mut(at)));
         for (at, fields) in fields.iter().enumerate() {
@@ -183,7 +166,6 @@ impl Interest {
                 has_changed[at] = true;
                 add(&self.watched_columns[at], old);
                 add(&self.followed_columns[at], old);
-                self.followed_columns[at].add_to(rekeyed.get_mut(old / 2));
             }
         }
 
@@ -214,6 +196,6 @@ impl Interest {
             let passing = values.nulls().map_or_else(|| truths.clone(), |valid| truths & valid.inner());
             (!&passing).set_indices().for_each(|version| watch.requiring.remove_from(concerned.get_mut(version)));
         }
-        Concerns { sets: concerned, rekeyed }
+        concerned
     }
 }

@@ -7,10 +7,11 @@ use freshet_state::{Key, Map};
 
 use crate::packed::{PackedPage, Packer};
 use crate::pages::{fetch, page_numbers};
+use crate::scan::PackedRows;
 use crate::{FieldBuffer, RowId, Rows, Sortable, StoredRow};
 
 /// An id is the number of a page, and then so many bits for the row's place in it.
-const ROW_BITS: u32 = 8;
+const ROW_BITS: u32 = u8::BITS;
 /// A page ends once its rows take this much in the row codec, since it is read from disk as a whole.
 const PAGE_BYTES_MAX: usize = 16 * 1024;
 /// The number of a page is that of its block, and then so many bits for its place in that.
@@ -31,10 +32,10 @@ fn reaching(rows: &[StoredRow], len_max: usize, bytes_max: usize) -> usize {
 }
 
 fn with_ids<'a>(pages: impl Iterator<Item = (u64, &'a [u8])>) -> (Vec<RowId>, Rows<'a>) {
-    let (mut ids, mut rows) = (Vec::new(), Vec::new());
+    let (mut ids, mut rows) = (Vec::new(), PackedRows::default());
     for (number, page) in pages.map(|(number, page)| (number, PackedPage(page))) {
         ids.extend((number << ROW_BITS..).take(page.len()).map(RowId));
-        rows.extend((0..page.len()).map(|place| page.row(place)));
+        rows.push(page, (0..page.len()).map(|place| place as u8));
     }
     (ids, Rows::Packed(rows))
 }
@@ -168,10 +169,10 @@ impl Blocks<'_> {
     pub fn read(&self, ids: &[(Vnode, RowId)]) -> (Rows<'_>, usize) {
         let page_of = |(vnode, id): &(Vnode, RowId)| (*vnode, id.0 >> ROW_BITS);
         let by_page = Vec::from_iter(ids.chunk_by(|a, b| page_of(a) == page_of(b)));
-        let (mut rows, mut bytes) = (Vec::with_capacity(ids.len()), 0);
+        let (mut rows, mut bytes) = (PackedRows::default(), 0);
         for (ids, page) in by_page.iter().zip(fetch(&self.0, by_page.iter().map(|ids| page_of(&ids[0])))) {
             bytes += page.len();
-            rows.extend(ids.iter().map(|(_, id)| PackedPage(page).row(id.0 as usize % (1 << ROW_BITS))));
+            rows.push(PackedPage(page), ids.iter().map(|(_, id)| id.0 as u8));
         }
         (Rows::Packed(rows), bytes)
     }

@@ -11,12 +11,14 @@ mod pages;
 mod postings;
 mod ranges;
 mod rows;
+mod scan;
 
 pub use blocks::{BLOCK_ROWS_MAX, Block, Blocks};
 pub use pages::{Pages, Presence, StoredRow};
 pub use postings::Postings;
 pub use ranges::Ranges;
 pub use rows::{FieldBuffer, Rows, decode, split, unread};
+pub use scan::Scanned;
 
 /// A row's place in its vnode. It holds for as long as the row is there. Appended rows have ascending ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,8 +13,6 @@
 
 use std::ops::Range;
 
-use arrow::array::ArrayRef;
-use arrow::buffer::{BooleanBuffer, NullBuffer};
 use foldhash::HashMap;
 use freshet_plan::Type;
 use freshet_protocol::Timestamp;
@@ -23,13 +21,12 @@ use freshet_rows::{Codec, Field, varint};
 use crate::{StoredRow, numbers};
 
 const HEADER_BYTES: usize = 20;
-const PREFETCH_ROWS: usize = 16;
-const NULL_FIELD: &[u8] = &[0xff];
+pub const NULL_FIELD: &[u8] = &[0xff];
 const POWERS_OF_TEN: [i64; 10] = [1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000, 1_000_000_000];
 
 /// How the fields of one column are laid out.
 #[derive(Clone, Copy)]
-struct Column {
+pub struct Column {
     least: i64,
     /// Where they are in a row, and their length. Both count bits.
     offset: u32,
@@ -75,9 +72,27 @@ impl Column {
         Some(Self { least, offset: 0, bits, has_nulls, form })
     }
 
+    #[inline(always)]
+    pub fn has_nulls(self) -> bool {
+        self.has_nulls
+    }
+
+    /// Whether its numbers are the places of [strings](PageRows::string).
+    #[inline(always)]
+    pub fn has_strings(self) -> bool {
+        self.form == Self::BYTE_STRINGS
+    }
+
+    #[inline(always)]
+    pub fn restore_all(self, numbers: &mut [i64], is_float: bool) {
+        if self.form < POWERS_OF_TEN.len() && (is_float || self.form > 0) {
+            numbers.iter_mut().for_each(|number| *number = self.restore(*number, is_float));
+        }
+    }
+
     /// The inverse of [`shorten`].
     #[inline(always)]
-    fn restore(self, number: i64, is_float: bool) -> i64 {
+    pub fn restore(self, number: i64, is_float: bool) -> i64 {
         match POWERS_OF_TEN.get(self.form) {
             Some(power) if is_float => (number as f64 / *power as f64).to_bits() as i64,
             Some(power) => number.wrapping_mul(*power),
@@ -181,13 +196,14 @@ impl<'a> Packer<'a> {
     }
 }
 
-/// One row of a page.
+/// Where a page has its rows.
 #[derive(Clone, Copy)]
-pub struct PackedRow<'a> {
-    page: &'a [u8],
-    /// The row's first bit, and the first byte of the page's strings.
-    start: u32,
-    strings: u32,
+pub struct PageRows<'a> {
+    /// The rest of the page, from its first row on.
+    bytes: &'a [u8],
+    row_bits: usize,
+    /// Where the strings begin among those bytes.
+    strings: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -211,7 +227,7 @@ impl<'a> PackedPage<'a> {
 
     /// It has NULLs for the columns that it was packed without.
     #[inline(always)]
-    fn column(self, position: usize) -> Column {
+    pub fn column(self, position: usize) -> Column {
         if position >= self.columns() {
             return Column::NULLS;
         }
@@ -230,89 +246,62 @@ impl<'a> PackedPage<'a> {
         Timestamp(i64::from_le_bytes(bytes_at(self.0, 12)))
     }
 
+    /// The most that one of its rows takes in the row codec.
     #[inline]
-    pub fn row(self, place: usize) -> PackedRow<'a> {
-        let (first, bits) = (HEADER_BYTES + self.columns() * Column::BYTES, u32::from_le_bytes(bytes_at(self.0, 4)));
-        assert!(place < self.len(), "an id names a stored row");
-        let (start, strings) =
-            (8 * first as u32 + place as u32 * bits, first as u32 + (self.len() as u32 * bits).div_ceil(8));
-        freshet_state::prefetch(&raw const self.0[start as usize / 8]);
-        PackedRow { page: self.0, start, strings }
+    pub fn row_bytes_max(self) -> usize {
+        u32::from_le_bytes(bytes_at(self.0, 8)) as usize
     }
-}
 
-impl PackedRow<'_> {
-    /// Its number in a column of its page, and whether that is not NULL. `mask` is the column's.
     #[inline(always)]
-    fn field(self, column: Column, mask: u64) -> (i64, bool) {
-        let bit = (self.start + column.offset) as usize;
-        let field = (u128::from_le_bytes(bytes_at(self.page, bit / 8)) >> (bit % 8)) as u64 & mask;
-        (column.least.wrapping_add_unsigned(field), !(column.has_nulls & (field == mask)))
+    pub fn prefetch_header(self) {
+        [0, 64, 128].into_iter().for_each(|at| freshet_state::prefetch(self.0.as_ptr().wrapping_add(at)));
     }
 
-    /// The most that it takes in the row codec.
-    #[inline]
-    pub fn size(self) -> usize {
-        u32::from_le_bytes(bytes_at(self.page, 8)) as usize
+    #[inline(always)]
+    pub fn rows(self) -> PageRows<'a> {
+        let row_bits = u32::from_le_bytes(bytes_at(self.0, 4)) as usize;
+        let bytes = &self.0[HEADER_BYTES + self.columns() * Column::BYTES..];
+        PageRows { bytes, row_bits, strings: (self.len() * row_bits).div_ceil(8) }
     }
 }
 
-/// Visits the position of each row, with the layout of one of its columns and its [field](PackedRow::field) there.
-#[inline(always)]
-fn for_each(rows: &[PackedRow], position: usize, mut visit: impl FnMut(usize, Column, (i64, bool))) {
-    let mut at = 0;
-    while let Some(&PackedRow { page, .. }) = rows.get(at) {
-        let column = PackedPage(page).column(position);
+impl<'a> PageRows<'a> {
+    #[inline(always)]
+    pub fn prefetch(self, places: &[u8]) {
+        for bit in places.iter().map(|place| usize::from(*place) * self.row_bits) {
+            let ends = [bit, bit + self.row_bits].map(|bit| self.bytes.as_ptr().wrapping_add(bit / 8));
+            ends.into_iter().for_each(freshet_state::prefetch);
+        }
+    }
+
+    /// For the row in each of these places, visits the next target with the row's number in a column, and whether that is NULL.
+    #[inline(always)]
+    pub fn read<T>(
+        self,
+        column: Column,
+        places: &[u8],
+        targets: impl Iterator<Item = T>,
+        mut visit: impl FnMut(T, i64, bool),
+    ) {
         let mask = column.mask();
-        // A replay takes a row or two from each of thousands of pages, which do not stay cached from one column to the next.
-        if let Some(ahead) = rows.get(at + PREFETCH_ROWS) {
-            let start = ahead.page.as_ptr();
-            let offsets = [0, HEADER_BYTES + position * Column::BYTES + 8, (ahead.start + column.offset) as usize / 8];
-            offsets.into_iter().for_each(|offset| freshet_state::prefetch(start.wrapping_add(offset)));
-        }
-        while at < rows.len() && rows[at].page.as_ptr() == page.as_ptr() {
-            visit(at, column, rows[at].field(column, mask));
-            at += 1;
+        let bits = places.iter().map(|place| usize::from(*place) * self.row_bits + column.offset as usize);
+        let mut visit = |target, field: u64| {
+            visit(target, column.least.wrapping_add_unsigned(field & mask), column.has_nulls & (field & mask == mask));
+        };
+        if column.bits <= u64::BITS - 7 {
+            for (bit, target) in bits.zip(targets) {
+                visit(target, u64::from_le_bytes(bytes_at(self.bytes, bit / 8)) >> (bit % 8));
+            }
+        } else {
+            for (bit, target) in bits.zip(targets) {
+                visit(target, (u128::from_le_bytes(bytes_at(self.bytes, bit / 8)) >> (bit % 8)) as u64);
+            }
         }
     }
-}
 
-pub fn counts(rows: &[PackedRow]) -> Vec<i64> {
-    let mut counts = vec![0; rows.len()];
-    for_each(rows, 0, |at, column, (number, _)| counts[at] = column.restore(number, false));
-    counts
-}
-
-/// One column of some rows, if it has numbers in all their pages.
-pub fn numbers(rows: &[PackedRow], column: usize, ty: Type) -> Option<ArrayRef> {
-    let (mut values, mut valid) = (vec![0; rows.len()], vec![0u64; rows.len().div_ceil(64)]);
-    let (is_float, mut are_numbers) = (ty == Type::Float8, true);
-    for_each(rows, column + 1, |at, column, (number, is_valid)| {
-        values[at] = column.restore(number, is_float) & -i64::from(is_valid);
-        valid[at / 64] |= u64::from(is_valid) << (at % 64);
-        are_numbers &= column.form != Column::BYTE_STRINGS;
-    });
-    are_numbers
-        .then(|| numbers::column(ty, values, Some(NullBuffer::new(BooleanBuffer::new(valid.into(), 0, rows.len())))))
-}
-
-/// One column of some rows as fields of the row codec. Those of numbers are written to the `buffer`.
-pub fn fields<'a>(rows: &[PackedRow<'a>], column: usize, ty: Type, buffer: &'a mut Vec<[u8; 9]>) -> Vec<&'a [u8]> {
-    *buffer = vec![[0; 9]; if numbers::are_of(ty) { rows.len() } else { 0 }];
-    let (mut fields, mut places) = (Vec::with_capacity(rows.len()), buffer.iter_mut());
-    let (codec, is_float) = (Field::row(ty), ty == Type::Float8);
-    for_each(rows, column + 1, |at, column, (number, is_valid)| {
-        fields.push(if column.form == Column::BYTE_STRINGS && is_valid {
-            let string = varint::take_bytes(&mut &rows[at].page[rows[at].strings as usize + number as usize..]);
-            string.expect("a whole field was stored")
-        } else if let Some(place) = places.next() {
-            let (number, len) = (column.restore(number, is_float), &mut 0);
-            (*place, *len) =
-                if is_float { codec.encode_float(f64::from_bits(number as u64)) } else { codec.encode_integer(number) };
-            std::hint::select_unpredictable(is_valid, &place[..*len], NULL_FIELD)
-        } else {
-            NULL_FIELD
-        });
-    });
-    fields
+    /// The field of the row codec that a number stands for.
+    #[inline(always)]
+    pub fn string(self, number: usize) -> &'a [u8] {
+        varint::take_bytes(&mut &self.bytes[self.strings + number..]).expect("a whole field was stored")
+    }
 }

@@ -6,12 +6,12 @@ use arrow::array::{ArrayRef, NullArray};
 use freshet_plan::Type;
 use freshet_rows::{Codec, Field};
 
-use crate::packed::{self, PackedRow};
+use crate::scan::{PackedRows, Scanned};
 use crate::{StoredRow, numbers};
 
 pub enum Rows<'a> {
     Plain(Vec<StoredRow<'a>>),
-    Packed(Vec<PackedRow<'a>>),
+    Packed(PackedRows<'a>),
 }
 
 /// Holds the fields that [`Rows::fields`] has to encode.
@@ -61,7 +61,7 @@ impl<'a> Rows<'a> {
     pub fn counts(&self) -> Vec<i64> {
         match self {
             Self::Plain(rows) => rows.iter().map(|row| row.count).collect(),
-            Self::Packed(rows) => packed::counts(rows),
+            Self::Packed(rows) => rows.counts(),
         }
     }
 
@@ -69,7 +69,7 @@ impl<'a> Rows<'a> {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Plain(rows) => rows.iter().map(|row| row.bytes.len()).sum(),
-            Self::Packed(rows) => rows.iter().map(|row| row.size()).sum(),
+            Self::Packed(rows) => rows.bytes(),
         }
     }
 
@@ -86,19 +86,42 @@ impl<'a> Rows<'a> {
         self.parts(bytes_max).into_iter().chain(second.parts(bytes_max)).collect()
     }
 
+    /// The wanted columns. Numbers come as arrays, and all other values as fields.
+    pub fn scan(&self, types: &[Type], is_wanted: impl Fn(usize) -> bool) -> Vec<Option<Scanned<'a>>> {
+        let wanted = Vec::from_iter(types.iter().copied().enumerate().filter(|(at, _)| is_wanted(*at)));
+        let scanned = match self {
+            Self::Packed(rows) => rows.scan(&wanted),
+            Self::Plain(rows) => {
+                let (mut rests, mut next) = (Vec::from_iter(rows.iter().map(|row| row.bytes)), 0);
+                let column = |&(at, ty): &(usize, Type)| {
+                    let skipped = &types[std::mem::replace(&mut next, at + 1)..at];
+                    skipped.iter().for_each(|ty| Field::row(*ty).skip(&mut rests));
+                    match numbers::are_of(ty) {
+                        true => Scanned::Array(Codec::rows(&[ty]).take_columns(&mut rests).remove(0)),
+                        false => {
+                            Scanned::Fields(Field::row(ty).split_off(&mut rests), (0..rows.len() as u32).collect())
+                        }
+                    }
+                };
+                wanted.iter().map(column).collect()
+            }
+        };
+        let mut columns = Vec::from_iter(types.iter().map(|_| None));
+        wanted.iter().zip(scanned).for_each(|((at, _), column)| columns[*at] = Some(column));
+        columns
+    }
+
     /// As [`decode`].
     pub fn columns(&self, types: &[Type], is_wanted: impl Fn(usize) -> bool) -> Vec<ArrayRef> {
-        let rows = match self {
-            Self::Plain(rows) => return decode(types, rows.iter().map(|row| row.bytes).collect(), is_wanted),
-            Self::Packed(rows) => rows,
-        };
-        let mut columns = vec![unread(rows.len()); types.len()];
-        for (at, &ty) in types.iter().enumerate().filter(|(at, _)| is_wanted(*at)) {
-            let of_fields = || Codec::rows(&[ty]).decode(packed::fields(rows, at, ty, &mut Vec::new())).remove(0);
-            columns[at] =
-                numbers::are_of(ty).then(|| packed::numbers(rows, at, ty)).flatten().unwrap_or_else(of_fields);
+        if let Self::Plain(rows) = self {
+            return decode(types, rows.iter().map(|row| row.bytes).collect(), is_wanted);
         }
-        columns
+        let (scanned, nothing) = (self.scan(types, is_wanted), unread(self.len()));
+        scanned
+            .iter()
+            .zip(types)
+            .map(|(it, ty)| it.as_ref().map_or_else(|| nothing.clone(), |it| it.to_array(*ty)))
+            .collect()
     }
 
     /// As [`split`].
@@ -116,8 +139,7 @@ impl<'a> Rows<'a> {
             Self::Packed(rows) => rows,
         };
         buffer.0.resize(types.len(), Vec::new());
-        let fields =
-            |(at, buffer)| if is_wanted(at) { packed::fields(rows, at, types[at], buffer) } else { Vec::new() };
+        let fields = |(at, buffer)| if is_wanted(at) { rows.fields(at, types[at], buffer) } else { Vec::new() };
         buffer.0.iter_mut().enumerate().map(fields).collect()
     }
 }

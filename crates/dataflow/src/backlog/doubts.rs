@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Expr, Task};
+use freshet_plan::Expr;
 use freshet_protocol::backlog::{BacklogId, Doubt, DoubtedRows};
 use freshet_rows::{Codec, key_hash};
 use freshet_scalar::Program;
@@ -108,15 +108,12 @@ impl Doubts {
     }
 
     /// `raised` are all of the stage's errors. Those that came without a row put all rows in doubt.
-    pub fn finish(mut self, circuit: &Circuit, ways: &Ways, raised: &Raised) -> Vec<(BacklogId, Doubt)> {
+    pub fn finish(mut self, ways: &Ways, raised: &Raised) -> Vec<(BacklogId, Doubt)> {
         let mut doubts = Vec::new();
         for (origin, count) in raised.counts() {
             let count = count - self.explained.get(&origin).unwrap_or(&0);
-            // A kernel may raise an error for a fact, and retract it for the cell of that fact.
-            let is_of_cells =
-                matches!(circuit.graph().nodes.get(&origin.0).map(|it| &it.task), Some(Task::Partials(_)));
             for way in ways.from(origin).filter(|_| count != 0) {
-                match i64::try_from(count).ok().filter(|_| !is_of_cells) {
+                match i64::try_from(count).ok() {
                     Some(count) => self.add(
                         way.backlog,
                         DoubtedRows { columns: Vec::new(), hash: key_hash(&[]), are_shared: true },

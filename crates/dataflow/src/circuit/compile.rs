@@ -62,7 +62,7 @@ impl Circuit {
         narrowed: &Narrowings,
         lapsed: &BTreeSet<NodeId>,
         is_restoring: bool,
-        mut spares: Spares,
+        spares: Spares,
     ) -> Result<Circuit, Halt> {
         let ((graph, nodes), stopped) = (select::running_nodes(catalog, built, scope, lapsed), &scope.stopped);
         let build = catalog.build.as_ref().filter(|build| build.version > built);
@@ -104,7 +104,7 @@ impl Circuit {
             circuit,
             catalog,
             graph,
-            kernels: Kernels::of(graph, catalog, std::mem::take(&mut spares.cells)),
+            kernels: Kernels::of(graph, catalog),
             read,
             restored,
             readers: reuse::readers(graph, &nodes),
@@ -121,7 +121,7 @@ impl Circuit {
                 .map_err(|_| broken(compiler.circuit.wanting(id), BUG))?;
         }
 
-        let mut circuit = Circuit { cells: compiler.kernels.cells, ..compiler.circuit };
+        let mut circuit = compiler.circuit;
         circuit.frontiers = crate::frontiers::CircuitFrontiers::of(catalog, graph, &circuit.vertices);
         circuit.costs = Costs::new(&circuit.vertices);
         circuit.paces = Pace::of_all(&circuit.vertices);
@@ -224,11 +224,9 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 let known: Vec<_> = known.collect();
                 let of_kernel = self.kernels.build(id, &known, &|stream| self.read.contains(&stream));
                 let origin = |readers| Origin { readers, node: Arc::clone(node), inputs: known.clone() };
-                let origin = self.readers.get(&id).map(|readers| origin(readers ^ self.kernels.layout(id)));
+                let origin = self.readers.get(&id).map(|readers| origin(*readers));
                 let spare = origin.as_ref().and_then(|origin| self.spares.take(origin)).map(Built::Stateless);
-                let built = of_kernel
-                    .or(spare)
-                    .unwrap_or_else(|| self.kernels.with_rollups(id, freshet_operators::build(node, &known)));
+                let built = of_kernel.or(spare).unwrap_or_else(|| freshet_operators::build(node, &known));
                 let (role, stage, append_only) = match built {
                     Built::Stateless(transform) => {
                         (Role::Stateless(transform), stage.unwrap_or(0), known.iter().all(|input| input.append_only))

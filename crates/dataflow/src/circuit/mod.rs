@@ -108,7 +108,6 @@ pub struct Circuit {
     pub purges: Vec<Purge>,
     /// The vertices that keep late rows, each with how long it does.
     pub expiring: Vec<(usize, Retention)>,
-    pub cells: freshet_kernel::KeptCells,
     pub frontiers: crate::frontiers::CircuitFrontiers,
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.

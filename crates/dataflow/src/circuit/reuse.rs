@@ -7,7 +7,6 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use freshet_kernel::KeptCells;
 use freshet_operators::{Input, Transform};
 use freshet_plan::{Graph, Node, NodeId, Task};
 
@@ -25,8 +24,6 @@ pub struct Origin {
 #[derive(Default)]
 pub struct Spares {
     transforms: HashMap<u64, (Origin, Box<dyn Transform>)>,
-    /// These outlast a generation too.
-    pub cells: KeptCells,
 }
 
 impl Spares {

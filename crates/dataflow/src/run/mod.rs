@@ -201,7 +201,7 @@ impl<'a> Run<'a> {
         let raised = std::mem::take(&mut self.flight.raised);
         let doubts = std::mem::take(&mut self.flight.doubts);
         if !raised.is_empty() {
-            let doubts = doubts.finish(circuit, circuit.backlogs.borrow().ways(circuit), &raised);
+            let doubts = doubts.finish(circuit.backlogs.borrow().ways(circuit), &raised);
             if !doubts.is_empty() {
                 self.flight.send(
                     self.layout,

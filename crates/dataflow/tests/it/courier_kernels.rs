@@ -53,7 +53,7 @@ fn as_it_stands() {
 }
 
 #[test]
-fn with_cells_that_come_and_go() {
+fn with_every_lookup_in_a_kernel() {
     compare(1, &PLAIN, |seed| with_strategy(Local::new(2, seed), Strategy::AlwaysKernel));
 }
 

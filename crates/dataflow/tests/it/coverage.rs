@@ -134,7 +134,7 @@ fn write_some(local: &mut Local, seed: u64, round: i64) {
 
 #[test]
 fn forgetting_and_erasing_change_no_answer() {
-    let seeds = std::env::var("FRESHET_CELL_SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("FRESHET_COVERAGE_SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
     let mut trims = 0;
     for seed in 0..seeds {
         let (mut rng, tested) = (SmallRng::seed_from_u64(seed), Local::maybe_spilling(2, seed));

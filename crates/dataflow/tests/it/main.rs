@@ -1,5 +1,4 @@
 mod blame;
-mod cells;
 mod changes;
 mod courier;
 mod courier_kernels;
@@ -15,6 +14,7 @@ mod hot_keys;
 mod kernel;
 mod lookups;
 mod rankings;
+mod replays;
 mod results;
 mod resumption;
 mod skipping;

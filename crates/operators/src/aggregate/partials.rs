@@ -11,7 +11,7 @@ use super::messages::Records;
 use super::pass::Pass;
 use super::vector::Slots;
 use super::{Accumulation, cells};
-use crate::select::{Chunk, Coding, Selector, Term, Terms, Wants};
+use crate::select::{Coding, Selector, Term, Terms, Wants};
 use crate::{Emit, OverBudget, Transform};
 
 pub struct Partials {
@@ -101,7 +101,7 @@ impl Cohort {
         if batches.is_empty() {
             return Ok(());
         }
-        let mut chunks: Vec<Chunk> = batches.iter().map(|batch| self.selector.chunk(batch)).collect();
+        let mut chunks = self.selector.chunks(&batches);
         let mut summed = None;
         if let [chunk] = &mut chunks[..]
             && self.is_family

@@ -21,6 +21,8 @@ use crate::aggregate::Groups;
 const COMBINED_INPUTS_MAX: usize = 3;
 
 type Positions = ScalarBuffer<u32>;
+/// For each term.
+type Columns = Rc<[OnceCell<Rc<Column>>]>;
 
 /// An input column, taken apart if it is dictionary-encoded.
 #[derive(Clone, Copy)]
@@ -41,7 +43,9 @@ pub struct Chunk<'a> {
     counts: ScalarBuffer<i64>,
     /// No count is less than the first of these, or greater than the second.
     count_bounds: OnceCell<(i64, i64)>,
-    columns: Vec<OnceCell<Box<Column>>>,
+    columns: Columns,
+    /// The columns of a chunk with the very same arrays for some sources, and for each source whether it is one of those.
+    twin: Option<(Columns, Vec<bool>)>,
     /// For some inputs, by their positions, as [`Chunk::combine`] gives them.
     combinations: Memo<[u32; COMBINED_INPUTS_MAX], Option<(Positions, Arrays)>>,
 }
@@ -57,7 +61,23 @@ impl<'a> Chunk<'a> {
         let (sources, columns) =
             (inputs.iter().map(source).collect(), terms.terms.iter().map(|_| OnceCell::new()).collect());
         let (rows, count_bounds, combinations) = Default::default();
-        Self { terms, sources, read, concerns, rows, counts: batch.counts.clone(), count_bounds, columns, combinations }
+        Self {
+            terms,
+            sources,
+            read,
+            concerns,
+            rows,
+            counts: batch.counts.clone(),
+            count_bounds,
+            columns,
+            twin: None,
+            combinations,
+        }
+    }
+
+    /// Has it evaluate the terms of the `shared` sources only once for itself and another whole chunk of the same length.
+    pub(super) fn share(&mut self, other: &Self, shared: Vec<bool>) {
+        self.twin = Some((other.columns.clone(), shared));
     }
 
     /// Some rows of a whole chunk, for which nothing is computed yet. They concern all who read them.
@@ -74,6 +94,7 @@ impl<'a> Chunk<'a> {
             counts,
             count_bounds,
             columns,
+            twin: None,
             combinations,
         }
     }
@@ -105,7 +126,16 @@ impl<'a> Chunk<'a> {
 
     #[inline]
     pub fn column(&self, term: Term) -> &Column {
-        self.columns[term.0].get_or_init(|| Box::new(self.evaluate(&self.terms.terms[term.0])))
+        self.columns[term.0].get_or_init(|| {
+            let compiled = &self.terms.terms[term.0];
+            let evaluate = || Rc::new(self.evaluate(compiled));
+            match &self.twin {
+                Some((columns, shared)) if compiled.inputs.iter().all(|input| shared[*input as usize]) => {
+                    columns[term.0].get_or_init(evaluate).clone()
+                }
+                _ => evaluate(),
+            }
+        })
     }
 
     /// Reports the errors that a term has in these rows.

@@ -95,7 +95,7 @@ impl Transform for Select {
         if batches.is_empty() {
             return Ok(());
         }
-        let chunks: Vec<Chunk> = batches.iter().map(|batch| self.selector.chunk(batch)).collect();
+        let chunks = self.selector.chunks(&batches);
         self.selector.select(&chunks, out, |members, parts, out| {
             for (&member, part) in members.iter().flat_map(|member| parts.iter().map(move |part| (member, part))) {
                 project(&self.columns[member as usize], part.chunk, part.rows, member, out)?;

@@ -125,9 +125,18 @@ impl Selector {
         self.terms.release();
     }
 
-    /// Of what [`Selector::take`] gave.
-    pub fn chunk<'a>(&'a self, batch: &'a Batch) -> Chunk<'a> {
-        Chunk::new(batch, &self.read[..self.width], &self.terms)
+    /// Of what [`Selector::take`] gave. The two sides of a kernel's replay share the terms that its edits leave as they are.
+    pub fn chunks<'a>(&'a self, batches: &'a [Batch]) -> Vec<Chunk<'a>> {
+        let mut chunks: Vec<Chunk> = Vec::with_capacity(batches.len());
+        for (at, batch) in batches.iter().enumerate() {
+            let mut chunk = Chunk::new(batch, &self.read[..self.width], &self.terms);
+            if let Some(before) = at.checked_sub(1).filter(|before| batches[*before].len() == batch.len()) {
+                let pairs = batches[before].columns.iter().zip(&batch.columns[..self.width]);
+                chunk.share(&chunks[before], pairs.map(|(old, new)| Arc::ptr_eq(old, new)).collect());
+            }
+            chunks.push(chunk);
+        }
+        chunks
     }
 
     /// As [`Filters::prepare_classes`].

@@ -135,7 +135,7 @@ struct Client<'a> {
 pub async fn use_cluster(world: &World, dice: Dice) -> usize {
     let mut client = Client::new(world, dice);
     if world.scenario.workers % 2 == 1 {
-        // The views then run in a kernel, which drops the cells of its heavy keys at random.
+        // The views then run in a kernel.
         client.catalog.strategy = freshet_plan::kernel::Strategy::AlwaysKernel;
     }
     client.define(TABLES).await;

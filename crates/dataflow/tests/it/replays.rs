@@ -1,4 +1,4 @@
-//! The cells of a kernel's heavy keys: that they change no answer, and that they spare the replay of facts.
+//! A kernel's replays: that they give the answers of ordinary joins, and that they read only the facts that they must.
 
 use freshet_dataflow::local::Local;
 use freshet_plan::kernel::Strategy;
@@ -98,10 +98,9 @@ fn write_some(local: &mut Local, seed: u64, round: i64) {
     }
 }
 
-/// Under [`Strategy::AlwaysKernel`] nearly every key becomes heavy, and cells are dropped at random.
 #[test]
-fn cells_change_no_answer() {
-    let seeds = std::env::var("FRESHET_CELL_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+fn replays_give_the_answers_of_ordinary_joins() {
+    let seeds = std::env::var("FRESHET_REPLAY_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
         let mut rng = SmallRng::seed_from_u64(seed);
         let tested = if seed % 5 == 4 { Local::spilling(2, seed) } else { Local::new(2, seed) };
@@ -159,60 +158,34 @@ fn kernel_rows(local: &mut Local) -> u64 {
 }
 
 #[test]
-fn a_busy_key_is_replayed_once_and_its_later_edits_move_only_cells() {
+fn an_edit_replays_its_own_facts_and_only_for_the_versions_that_a_view_wants() {
     for (key, retention) in [("", ""), ("PRIMARY KEY", ""), ("", "WITH (retention = '1 day')")] {
-        let mut local = Local::new(2, 0);
+        let mut local = with_strategy(Local::new(2, 0), Strategy::AlwaysKernel);
         local.define(&format!("{TABLES}; CREATE TABLE pings (id INT {key}, zone INT, rider INT, x INT) {retention}"));
-        for (view, call) in
-            ["sum(p.id)", "avg(z.a)", "max(x)", "count(DISTINCT x)", "count(*)", "min(x)"].iter().enumerate()
-        {
-            local.define(&format!(
-                "CREATE MATERIALIZED VIEW v{view} AS SELECT z.a, c.b, {call} FROM {JOINS} GROUP BY 1, 2"
-            ));
+        local.define(&format!(
+            "CREATE MATERIALIZED VIEW v AS SELECT c.b, sum(p.id) FROM {JOINS} WHERE z.a > 1 GROUP BY 1"
+        ));
+        local.insert("cities", &[[0, 0, 0], [1, 0, 0]]);
+        local.insert("zones", &[[0, 0, 0], [1, 1, 0]]);
+        local.settle();
+        for ids in [0..45_000, 45_000..49_990, 49_990..50_000] {
+            local.insert("pings", &Vec::from_iter(ids.map(|id| [id, i64::from(id % 10 != 0), 0, id % 5])));
             local.settle();
         }
-        local.insert("cities", &[[0, 0, 0]]);
-        local.insert("zones", &[[0, 0, 0]]);
-        let mut costs = Vec::new();
-        for (round, ids) in (0..).zip([0..45_000, 45_000..50_000, 50_000..55_000, 55_000..60_000]) {
-            local.insert("pings", &Vec::from_iter(ids.map(|id| [id, 0, 0, id % 5])));
-            local.settle();
-            // The cells outlast a rollback.
-            kernel_rows(&mut local);
-            local.roll_back();
+        let edits = [
+            ("zones", [0, 0, 1]),
+            ("zones", [0, 0, 2]),
+            ("zones", [0, 0, 3]),
+            ("cities", [0, 1, 0]),
+            ("cities", [0, 1, 4]),
+        ];
+        let costs = edits.map(|(table, row)| {
             let before = kernel_rows(&mut local);
-            local.insert("zones", &[[0, 0, round + 1]]);
-            local.insert("cities", &[[0, 0, round + 1]]);
+            local.insert(table, &[row]);
             local.settle();
-            costs.push(kernel_rows(&mut local) - before);
-            local.checkpoint();
-        }
-        assert!(
-            costs[0] >= 90_000 && costs[1..].iter().all(|rows| (1..300).contains(rows)),
-            "{key}{retention}: {costs:?}"
-        );
-        assert_eq!(local.select("v0").unwrap(), [[4, 4, 60_000 * 59_999 / 2]]);
-    }
-}
-
-#[test]
-fn only_a_replay_that_holds_up_its_epoch_gives_many_readers_cells_at_once() {
-    for (facts, expected) in [(40_000, [true, true, false]), (140_000, [true, false, false])] {
-        let mut local = Local::new(1, 0);
-        local.define(&format!("{TABLES}; CREATE TABLE pings (zone INT, rider INT, x INT)"));
-        let view =
-            |by| format!("CREATE MATERIALIZED VIEW v{by} AS SELECT z.a, count(*) FROM {JOINS} GROUP BY 1, x % {by};");
-        local.define(&String::from_iter((2..14).map(view)));
-        local.insert("zones", &[[0, 0, 0]]);
-        local.settle();
-        local.insert("pings", &Vec::from_iter((0..facts).map(|x| [0, 0, x])));
-        local.settle();
-        let replays = [1, 2, 3].map(|a| {
-            let before = kernel_rows(&mut local);
-            local.insert("zones", &[[0, 0, a]]);
-            local.settle();
-            kernel_rows(&mut local) - before >= facts as u64
+            kernel_rows(&mut local) - before
         });
-        assert_eq!(replays, expected, "{facts} facts");
+        assert_eq!(costs, [0, 5000, 0, 0, 10_000], "{key}{retention}");
+        assert_eq!(local.select("v").unwrap(), [[4, 10 * 5000 * 4999 / 2]]);
     }
 }

@@ -1,0 +1,152 @@
+//! Gives the keys of one path small numbers, their *slots*. Slot 0 is for keys with a NULL.
+
+use std::hash::BuildHasher;
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, Int16Type, Int32Type, Int64Type};
+use foldhash::fast::RandomState;
+use freshet_plan::Type;
+use freshet_rows::Field;
+
+use crate::interner::Interner;
+
+pub enum Slots {
+    /// For a key that is one integer. A fact's is then looked up as it is stored, without being encoded.
+    Integers(Integers),
+    Encoded(Interner),
+}
+
+/// The first place of a key is its own low bits, so ids that lie close together never collide, and are near each other in memory.
+pub struct Integers {
+    /// Each is a slot, or zero. They are at most half full.
+    buckets: Vec<u32>,
+    keys: Vec<i64>,
+    seed: u64,
+}
+
+impl Slots {
+    pub fn new(is_integer: bool) -> Self {
+        let seed = RandomState::default().hash_one(0) | 1;
+        match is_integer {
+            true => Self::Integers(Integers { buckets: vec![0; 16], keys: vec![0], seed }),
+            false => Self::Encoded(Interner::default()),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Integers(integers) => integers.keys.len(),
+            Self::Encoded(interner) => interner.len(),
+        }
+    }
+
+    pub fn footprint(&self) -> usize {
+        match self {
+            Self::Integers(it) => size_of_val(&it.buckets[..]) + it.keys.capacity() * size_of::<i64>(),
+            Self::Encoded(interner) => interner.footprint(),
+        }
+    }
+
+    /// The slot of each encoded key. An empty one is NULL.
+    pub fn of_encoded(&mut self, keys: &[&[u8]]) -> Vec<u32> {
+        match self {
+            Self::Integers(integers) => {
+                let slot = |key: &&[u8]| match key {
+                    [] | [0xff] => 0,
+                    _ => integers.slot(Field::key(Type::Int8).decode_integer(key) as i64),
+                };
+                keys.iter().map(slot).collect()
+            }
+            Self::Encoded(interner) => {
+                let mut slots = Vec::with_capacity(keys.len());
+                interner.add_codes(keys, &mut slots);
+                slots
+            }
+        }
+    }
+
+    /// The slot of each key in a column, if these are slots of integers.
+    pub fn of_integers(&mut self, keys: &dyn Array) -> Option<Vec<u32>> {
+        let Self::Integers(integers) = self else { return None };
+        Some(match keys.data_type() {
+            DataType::Int16 => integers.slots(keys.as_primitive::<Int16Type>().values(), keys),
+            DataType::Int32 => integers.slots(keys.as_primitive::<Int32Type>().values(), keys),
+            _ => integers.slots(keys.as_primitive::<Int64Type>().values(), keys),
+        })
+    }
+
+    pub fn find(&self, key: &[u8]) -> Option<u32> {
+        match self {
+            Self::Integers(it) => {
+                Some(it.buckets[it.probe(Field::key(Type::Int8).decode_integer(key) as i64)]).filter(|it| *it != 0)
+            }
+            Self::Encoded(interner) => interner.find(key),
+        }
+    }
+
+    /// Appends a slot's encoded key.
+    pub fn write_key(&self, slot: u32, out: &mut Vec<u8>) {
+        match self {
+            Self::Integers(integers) => {
+                let (bytes, len) = Field::key(Type::Int8).encode_integer(integers.keys[slot as usize]);
+                out.extend_from_slice(&bytes[..len]);
+            }
+            Self::Encoded(interner) => out.extend_from_slice(interner.get(slot)),
+        }
+    }
+
+    /// A new slot that no key leads to.
+    pub fn spare(&mut self) -> u32 {
+        let slot = self.len() as u32;
+        match self {
+            Self::Integers(integers) => integers.keys.push(0),
+            Self::Encoded(interner) => {
+                interner.add_codes(&[&[Interner::NULL, &slot.to_le_bytes()].concat()], &mut Vec::new())
+            }
+        }
+        slot
+    }
+}
+
+impl Integers {
+    /// The bucket of a key, or the free one that it would get.
+    #[inline(always)]
+    fn probe(&self, key: i64) -> usize {
+        let (mask, bits) = (self.buckets.len() - 1, self.buckets.len().trailing_zeros());
+        let mix = |number: u64| (number.wrapping_mul(self.seed) >> 32) as usize;
+        let mut at = (key as usize).wrapping_add(mix(key as u64 >> bits)) & mask;
+        while self.buckets[at] != 0 && self.keys[self.buckets[at] as usize] != key {
+            // Two runs of ids may overlap, and the one must not have to walk along the other.
+            at = (at + (mix(key as u64 ^ key as u64 >> 32) | 1)) & mask;
+        }
+        at
+    }
+
+    #[inline(always)]
+    fn slot(&mut self, key: i64) -> u32 {
+        let at = self.probe(key);
+        if self.buckets[at] == 0 { self.insert(at, key) } else { self.buckets[at] }
+    }
+
+    fn slots<T: Copy + Into<i64>>(&mut self, keys: &[T], column: &dyn Array) -> Vec<u32> {
+        let Some(nulls) = column.nulls() else { return keys.iter().map(|key| self.slot((*key).into())).collect() };
+        let mut slots = vec![0; keys.len()];
+        nulls.valid_indices().for_each(|row| slots[row] = self.slot(keys[row].into()));
+        slots
+    }
+
+    #[inline(never)]
+    fn insert(&mut self, at: usize, key: i64) -> u32 {
+        let slot = self.keys.len() as u32;
+        self.buckets[at] = slot;
+        self.keys.push(key);
+        if 2 * self.keys.len() > self.buckets.len() {
+            let larger = vec![0; (2 * self.keys.len()).next_power_of_two()];
+            for slot in std::mem::replace(&mut self.buckets, larger).into_iter().filter(|slot| *slot != 0) {
+                let at = self.probe(self.keys[slot as usize]);
+                self.buckets[at] = slot;
+            }
+        }
+        slot
+    }
+}
