@@ -1117,3 +1117,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5320](5320-functions-are-inlined-and-versions-compared-by-workers.md) Functions are inlined, and versions are compared by the workers
 - [5340](5340-an-index-is-sorted-in-each-vnode.md) An index is sorted in each of its vnodes
 - [5341](5341-a-scan-keeps-only-what-passes.md) A shared scan keeps only the rows that pass a query's whole condition
+- [5190](5190-where-the-time-goes-on-300-cores.md) Where the time goes on 300 cores
