@@ -130,11 +130,21 @@ impl State {
                 self.drop_shards(vnode, &flushed_tables(edit));
             }
         }
+        // Results wait for an owned vnode, so its logs are indexed only as far as they are read.
+        let is_preloaded = !self.vnodes.owned[vnode.index()];
+        let warm = |shard: &mut Shard, scratch: &mut Vec<u8>| {
+            if is_preloaded {
+                shard.warm(vnode, scratch);
+            }
+        };
         match contents {
             Contents::Whole(shards) => {
                 for (name, loaded) in shards {
                     let mut table = self.nodes.entry(name.node()).or_default().table(name);
-                    table.change(&self.vnodes, vnode, |shard, _, _| *shard = loaded);
+                    table.change(&self.vnodes, vnode, |shard, _, scratch| {
+                        *shard = loaded;
+                        warm(shard, scratch);
+                    });
                 }
             }
             Contents::Changes(stretches) => {
@@ -143,7 +153,8 @@ impl State {
                     let mut table = self.nodes.entry(name.node()).or_default().table(name);
                     let is_stored = table.is_stored(vnode);
                     table.change(&self.vnodes, vnode, |shard, _, scratch| {
-                        apply(stretches, vnode, shard, is_stored, scratch)
+                        apply(stretches, vnode, shard, is_stored, scratch);
+                        warm(shard, scratch);
                     });
                 }
             }

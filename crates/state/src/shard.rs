@@ -114,6 +114,14 @@ impl Shard {
         }
     }
 
+    /// Does now what the first epochs would do to a bag that has been loaded.
+    pub fn warm(&mut self, vnode: Vnode, scratch: &mut Vec<u8>) {
+        if self.backlog.as_mut().is_some_and(|backlog| backlog.warm(vnode.index())) {
+            self.prepare(vnode, 0, scratch);
+        }
+        self.backlog.take_if(|backlog| backlog.is_empty());
+    }
+
     /// Moves a key's rows from a bag's backlog to its entries.
     pub fn file(&mut self, key: Key, scratch: &mut Vec<u8>) {
         let Some(mut backlog) = self.backlog.take() else { return };

@@ -252,13 +252,29 @@ impl Backlog {
             let undone = self.log.tail(0..bytes).flat_map(|(_, bytes)| records(bytes));
             self.struck -= undone.filter(|record| record.is_struck).map(|record| record.size).sum::<usize>();
         }
+        self.unindex(bytes);
         self.log.cut_off(bytes);
-        self.journaled = 0;
-        match self.unindexed.checked_sub(bytes) {
-            Some(unindexed) => self.unindexed = unindexed,
-            None => (self.slots, self.unindexed) = (Slots::default(), self.log.size()),
-        }
+        (self.journaled, self.unindexed) = (0, self.unindexed - bytes);
         self.add(inverses.tail(0..inverses.size()).flat_map(|(_, bytes)| live(bytes)), false);
+    }
+
+    /// Takes the last so many bytes out of the index, at a cost that does not grow with the rest of the log.
+    fn unindex(&mut self, bytes: usize) {
+        if bytes <= self.unindexed {
+            return;
+        }
+        let mut addresses = Vec::new();
+        for (start, bytes) in self.log.tail(self.unindexed..bytes) {
+            addresses.extend(records(bytes).filter(|record| !record.is_struck).map(|record| start + record.offset));
+        }
+        addresses.into_iter().rev().for_each(|address| self.slots.remove_newest(address, &self.log));
+        self.unindexed = bytes;
+    }
+
+    /// Nets a log that has been loaded if that is due, and says whether it is long enough to be indexed ahead of its reads.
+    pub fn warm(&mut self, noise: usize) -> bool {
+        self.forget(0, noise);
+        self.unindexed > 0 && self.log.size() >= NETTED_BYTES_MIN && self.note_reads(usize::MAX)
     }
 
     /// Forgets the oldest so many bytes of the journal, and nets the log if that is due. `noise` is any number that differs

@@ -276,6 +276,27 @@ impl Slots {
         Some(slot.target())
     }
 
+    /// Removes the record at this address, which must be the newest of its key. If that is in a block, the block's other
+    /// slots take its place, as before they were gathered.
+    pub fn remove_newest(&mut self, address: usize, log: &Log) {
+        let key = log.get(address).change.0;
+        let hash = key::hash(key);
+        let own = Slot::new(hash, false, address);
+        if let Some((at, _)) = self.candidates(hash).find(|(_, slot)| *slot == own) {
+            self.vacate(at);
+            return;
+        }
+        let has_it = |(_, slot): &(usize, Slot)| slot.is_block() && self.blocks[slot.target()].contains(&own);
+        let (at, slot) = self.candidates(hash).find(has_it).expect("a key's newest record is in its first block");
+        self.vacate(at);
+        if (self.used + BLOCK_SLOTS) * 4 > self.buckets.len() * BUCKET_SLOTS * 3 {
+            self.grow(BLOCK_SLOTS, log);
+        }
+        for other in self.blocks[slot.target()].into_iter().filter(|other| *other != own) {
+            self.point(hash, other);
+        }
+    }
+
     /// Removes all of a key's records, and returns their addresses.
     pub fn remove_key(&mut self, key: &[u8], log: &Log) -> Vec<usize> {
         let own = self.candidates(key::hash(key)).filter(|(_, slot)| equal(self.key_of(*slot, log), key));

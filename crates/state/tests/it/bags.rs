@@ -43,6 +43,8 @@ proptest! {
         epochs in vec((vec((prop_oneof![0..2u8, 0..KEYS], 0..12u8, -2..3i64, 0..40u8), 0..150), 0..4u8), 0..16),
     ) {
         let (mut state, mut follower, mut models, mut checkpoint) = (State::default(), State::default(), vec![Model::new()], 0);
+        // Its vnode is preloaded, so it indexes what it loads.
+        follower.restart(Epoch(0), &[], |_| false);
         for (changes, event) in epochs {
             let (epoch, mut model) = (models.len() as u64, models[models.len() - 1].clone());
             let mut bag = open(&mut state, epoch, is_stored_as_index);
@@ -80,6 +82,33 @@ proptest! {
             }
             prop_assert_eq!(&read(&open(&mut state, epoch, is_stored_as_index)), &models[models.len() - 1]);
         }
+    }
+}
+
+#[test]
+fn a_rollback_keeps_the_index_and_a_preloaded_log_has_one() {
+    let add = |state: &mut State, epoch: u64, rows: std::ops::Range<u64>| {
+        let mut bag = open(state, epoch, false);
+        rows.for_each(|row| bag.add(Key::new(VNODE, &(row % 500).to_be_bytes()), &row.to_be_bytes(), 1));
+        bag.settle(VNODE);
+    };
+    // An index that had to be built would take memory.
+    let is_indexed = |state: &mut State| {
+        let footprint = |state: &State| state.footprints().map(|(_, bytes)| bytes).sum::<u64>();
+        let before = footprint(state);
+        open(state, 2, false).settle(VNODE);
+        footprint(state) == before
+    };
+    let (mut state, mut successor) = (State::default(), State::default());
+    add(&mut state, 1, 0..10_000);
+    add(&mut state, 2, 10_000..16_000);
+    state.restart(Epoch(1), &[VNODE], |_| true);
+    successor.restart(Epoch(0), &[], |_| false);
+    successor.load(VNODE, true, &[state.save(Epoch(1), Epoch(1), &[VNODE]).remove(0).1]).unwrap();
+    successor.restart(Epoch(1), &[VNODE], |_| true);
+    for state in [&mut state, &mut successor] {
+        assert!(is_indexed(state));
+        assert_eq!(open(state, 2, false).rows(Key::new(VNODE, &7u64.to_be_bytes())).len(), 20);
     }
 }
 
