@@ -20,6 +20,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// They are up to this far apart while the epochs since the last one could be replayed quickly.
     pub checkpoint_interval_max: Duration,
+    /// Successors keep copies once a lost worker would leave each of the others' threads this much state to load.
+    pub cold_bytes_max: u64,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
     /// What vnodes cost is averaged over this long. A worker must be uneven in two such windows before any move.
@@ -56,6 +58,7 @@ impl Config {
             epoch_interval_max: Duration::from_millis(500),
             checkpoint_interval: Duration::from_secs(1),
             checkpoint_interval_max: Duration::from_secs(5),
+            cold_bytes_max: 16 << 20,
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
             costly_state_bytes: 4 << 30,

@@ -418,6 +418,15 @@ impl Engine for Dataflow {
         }
     }
 
+    fn note_copies(&mut self, vnodes: &[Vnode]) {
+        for lane in &mut self.lanes {
+            if lane.state.note_copies(vnodes) {
+                lane.history.copies = vnodes.iter().copied().collect();
+                lane.stirred = true;
+            }
+        }
+    }
+
     fn forget(&mut self, before: Step) {
         self.shared_sources.forget(before.epoch);
         self.each(|_, lane| lane.forget(before));

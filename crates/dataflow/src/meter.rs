@@ -115,6 +115,7 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
         meter.bytes += lane.held + lane.in_flight() + memory.stored_bytes;
         meter.essential_bytes += memory.essential_bytes;
         meter.journal_bytes += memory.journal_bytes;
+        meter.copy_bytes += memory.copy_bytes + lane.history.copy_bytes();
         meter.wants_checkpoint |= memory.wants_checkpoint;
         meter.has_news_for_sinks |= lane.circuit.backlogs.borrow().have_news();
         nanos.iter_mut().zip(&lane.circuit.costs.nanos).for_each(|(sum, nanos)| *sum += nanos.take());

@@ -148,6 +148,8 @@ pub struct Vitals {
     pub resident_bytes: u64,
     /// As [`crate::engine::Meter::essential_bytes`].
     pub essential_bytes: u64,
+    /// The memory of its copies of others' vnodes. The figures above leave it out, since it is given up whenever it is needed.
+    pub copy_bytes: u64,
     /// The sorted runs on its local disk, mirrors included.
     pub disk_bytes: u64,
     /// What its part of the last checkpoint refers to in the store.
@@ -240,8 +242,8 @@ pub enum Order {
     /// The log has named this part of yours in a checkpoint.
     Committed(Extent),
     Host(Hosting),
-    /// Keep the sorted runs of exactly these vnodes, which others own, on your disk as far as there is room.
-    Mirror(Sources),
+    /// Be ready to take over exactly these vnodes, as far as you have the room.
+    Inherit(Inheritance),
     /// Each of these groups of your vnodes is likely to be read by one other worker, so write it side by side from now on.
     Arrange(Vec<Vec<Vnode>>),
     /// Say what you did since this epoch was sealed, which was so long ago.
@@ -333,6 +335,15 @@ pub struct Sources {
 pub struct Hosting {
     pub round: Round,
     pub preloads: Sources,
+}
+
+/// The vnodes that a worker would get if their owners were lost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// All of them, in the newest checkpoint. Their sorted runs are to be on its disk.
+    pub sources: Sources,
+    /// Those that it would get at once, for the loss of each worker and then of each machine. They are to be in its memory.
+    pub losses: Vec<Vec<Vnode>>,
 }
 
 /// Orders the [`Hosting`]s of all leaders.

@@ -97,6 +97,10 @@ pub trait Engine: Send {
     /// Keeps the state to this share of the budget, since the process has other engines too.
     fn share_memory(&mut self, _share: f64) {}
 
+    /// Exactly these preloaded vnodes are only a successor's copies, which go when memory is short. No other state has to
+    /// make room for them.
+    fn note_copies(&mut self, _vnodes: &[Vnode]) {}
+
     /// Answers for the owned vnodes. The epoch asked about has finished.
     fn answer(&mut self, question: &Question) -> Reply;
 
@@ -249,6 +253,8 @@ pub struct Meter {
     pub essential_bytes: u64,
     /// The part of `resident_bytes` that is undo records. A checkpoint takes about as much again while it is written.
     pub journal_bytes: u64,
+    /// The memory of the [copies](Engine::note_copies), which the figures above leave out.
+    pub copy_bytes: u64,
     /// Memory is filling with what only a checkpoint can free, so the next should come early.
     pub wants_checkpoint: bool,
     /// Sinks have changes that they may send only once a checkpoint has them.

@@ -225,6 +225,7 @@ impl Scenario {
             replica,
             exchange: self.exchange,
             chain_links_max: self.chain_links_max,
+            packed_bytes_per_thread: self.chain_links_max as u64 * 16,
             step_checkpoint_interval: Duration::ZERO,
             ..usual
         }
@@ -241,6 +242,7 @@ impl Scenario {
         let config = freshet_coordinator::Config {
             skew_window,
             costly_state_bytes: if self.early_twins && self.coordinators == 3 { 0 } else { u64::MAX },
+            cold_bytes_max: if self.checkpoint_stretch > 1 && self.gateways == 1 { usual.cold_bytes_max } else { 0 },
             forces_twins: self.early_twins && self.gateways > 1,
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),

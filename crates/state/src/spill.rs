@@ -66,6 +66,8 @@ pub struct Memory {
     /// The records in sorted runs, before compression.
     pub stored_bytes: u64,
     pub journal_bytes: u64,
+    /// Of the [copies](State::note_copies), which the other figures leave out.
+    pub copy_bytes: u64,
     /// It is near its budget, and a checkpoint would free much.
     pub wants_checkpoint: bool,
 }
@@ -82,8 +84,9 @@ pub struct Saving {
 
 /// Where the memory is that can't be evicted.
 struct Survey {
-    /// All of it, with what the state's owner holds besides.
+    /// All of it, with what the state's owner holds besides, and without the copies.
     pinned_bytes: u64,
+    copy_bytes: u64,
     /// The part that no flush frees: the descriptions of runs, the tables' directories of shards, and the shared vnode.
     fixed_bytes: u64,
     journal_bytes: u64,
@@ -113,6 +116,20 @@ impl State {
     /// Cuts the budget, so that the next checkpoints flush nearly everything, or restores it. Says whether that is a change.
     pub fn spill_most(&mut self, parts: Option<u64>) -> bool {
         std::mem::replace(&mut self.budget_parts, parts) != parts
+    }
+
+    /// As [`freshet_protocol::engine::Engine::note_copies`]. Says whether that is a change.
+    pub fn note_copies(&mut self, vnodes: &[Vnode]) -> bool {
+        std::mem::replace(&mut self.copies, vnodes.to_vec()) != vnodes
+    }
+
+    /// Their share of the shards' memory. All vnodes have about as much slack, so their sizes tell.
+    pub(crate) fn share_of_copies(&self) -> f64 {
+        let size = |vnode: Vnode| self.vnodes.sizes[vnode.index()].get();
+        match self.copies.iter().copied().filter(|vnode| !self.vnodes.owned[vnode.index()]).map(size).sum::<usize>() {
+            0 => 0.0,
+            copied => copied as f64 / Vnode::all().map(size).sum::<usize>() as f64,
+        }
     }
 
     /// Whether producers are waiting for room on the disk.
@@ -158,6 +175,8 @@ impl State {
         }
         let flushable_bytes: u64 = tables.iter().map(|(_, resident, _)| resident).sum();
         let fixed_bytes = pinned_bytes - other_bytes - journal_bytes - flushable_bytes;
+        let copy_bytes = (flushable_bytes as f64 * self.share_of_copies()) as u64;
+        pinned_bytes -= copy_bytes;
         let spilled_tables = tables.iter().filter(|(stored, ..)| *stored > 0).map(|(.., name)| *name).collect();
         let (mut large_tables, mut large_bytes, mut small_bytes) = (BTreeSet::new(), 0, 0);
         if pinned_bytes > self.share(STEADY_FLUSH_PERCENT) {
@@ -173,6 +192,7 @@ impl State {
         Survey {
             spilled_tables,
             pinned_bytes,
+            copy_bytes,
             fixed_bytes,
             journal_bytes,
             logged_bytes,
@@ -202,6 +222,7 @@ impl State {
             essential_bytes: (survey.pinned_bytes - other_bytes).saturating_sub(survey.journal_bytes),
             stored_bytes: survey.stored_bytes,
             journal_bytes: survey.journal_bytes,
+            copy_bytes: survey.copy_bytes,
             wants_checkpoint: survey.pinned_bytes > self.share(URGENT_PERCENT)
                 && can_be_freed > self.share(UNFLUSHED_PERCENT_MIN),
         }

@@ -30,6 +30,8 @@ pub struct State {
     pub(crate) budget_parts: Option<u64>,
     /// The vnode at which the search for garbage in sorted runs goes on.
     pub(crate) next_inspected: usize,
+    /// As [`State::note_copies`].
+    pub(crate) copies: Vec<Vnode>,
     /// As [`State::enter`].
     running: Step,
     oldest: Step,
@@ -270,9 +272,12 @@ impl State {
         self.vnodes.disk.runs(vnode).iter().map(|run| run.bytes).sum()
     }
 
-    /// The bytes that each node holds, in memory and in sorted runs, journals included.
+    /// The bytes that each node holds, in memory and in sorted runs, with its journals and without the copies.
     pub fn footprints(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        let bytes = |node: &Node| node.gauges().map(|table| table.footprint + table.stored_bytes).sum();
+        let share = self.share_of_copies();
+        let own =
+            move |table: Gauge| table.footprint - (table.flushable_bytes as f64 * share) as u64 + table.stored_bytes;
+        let bytes = move |node: &Node| node.gauges().map(own).sum();
         self.nodes.iter().map(move |(id, node)| (*id, bytes(node)))
     }
 

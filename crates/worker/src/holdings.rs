@@ -76,8 +76,9 @@ impl Holdings {
         Some(saved.step)
     }
 
-    /// Enters a generation, and gives the vnodes that the engine is to keep.
-    pub fn start(&mut self, assignment: &Assignment) -> Vec<Vnode> {
+    /// Enters a generation, and gives the vnodes that the engine is to keep. A worker is the likely successor of those that it
+    /// gives up, so they stay as preloaded vnodes if it `keeps_copies`.
+    pub fn start(&mut self, assignment: &Assignment, keeps_copies: bool) -> Vec<Vnode> {
         if let Some(part) = assignment.part {
             self.commit(part);
         }
@@ -85,7 +86,8 @@ impl Holdings {
         self.version += 1;
         let owns = |vnode: Vnode| vnode == Vnode::SHARED || assignment.owners[vnode.index()] == assignment.me;
         // An owned vnode has run on from its chain, and the engine can step back only to the checkpoint.
-        self.held.retain(|&vnode, held| !held.owned || owns(vnode) && held.at == assignment.checkpoint.step);
+        let is_wanted = |vnode: Vnode, held: &Held| owns(vnode) || keeps_copies && held.chain.runs.is_empty();
+        self.held.retain(|&vnode, held| !held.owned || is_wanted(vnode, held) && held.at == assignment.checkpoint.step);
         self.held.iter_mut().for_each(|(&vnode, held)| held.owned = owns(vnode));
         let keep = self.held.keys().copied().collect();
         for vnode in Vnode::all().chain([Vnode::SHARED]).filter(|&vnode| owns(vnode)) {
@@ -128,6 +130,14 @@ impl Holdings {
         let owned = self.owns(lack.vnode);
         self.version += 1;
         self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });
+    }
+
+    pub fn preloads(&self) -> impl Iterator<Item = Vnode> {
+        self.held.iter().filter(|(_, held)| !held.owned).map(|(vnode, _)| *vnode)
+    }
+
+    pub fn has_preload(&self, vnode: Vnode) -> bool {
+        self.held.get(&vnode).is_some_and(|held| !held.owned)
     }
 
     pub fn has_preloads_beside(&self, wanted: &BTreeSet<Vnode>) -> bool {

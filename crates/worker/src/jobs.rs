@@ -145,8 +145,9 @@ impl Worker {
                 let forget = self.forgettable();
                 self.spill_ordered.take_if(|(when, _)| !self.progress.draining && when.elapsed() > SPILL_FOR);
                 let parts = self.spill_ordered.map(|(_, parts)| parts);
-                let share = self.claim_memory();
+                let (share, copies) = (self.claim_memory(), self.copies.in_engine());
                 task(move |engine| {
+                    engine.note_copies(&copies);
                     engine.share_memory(share);
                     engine.spill_most(parts);
                     forget.into_iter().for_each(|before| engine.forget(before));
@@ -345,8 +346,8 @@ impl Worker {
             return None;
         }
         let bytes_max = self.config.load_bytes_per_thread * usize::from(self.config.threads);
-        let parcel = self.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
-        self.progress.loaded_bytes += parcel.bytes as u64;
+        let parcel = self.loader.as_mut().or(self.copies.loader.as_mut())?.take(bytes_max, &mut self.holdings)?;
+        self.progress.loaded_bytes += if self.loader.is_some() { parcel.bytes as u64 } else { 0 };
         task(|engine| Outcome::Done(parcel.deliver(engine)))
     }
 
@@ -420,6 +421,7 @@ impl Worker {
         self.vitals.state_bytes = meter.bytes;
         self.vitals.resident_bytes = meter.resident_bytes;
         self.vitals.essential_bytes = meter.essential_bytes;
+        (self.vitals.copy_bytes, self.copies.is_metered) = (meter.copy_bytes + self.shelf.bytes(), true);
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         self.vitals.has_news_for_sinks = meter.has_news_for_sinks;
         self.vitals.next_erasure = meter.next_erasure;
@@ -444,6 +446,7 @@ impl Worker {
     pub(crate) fn discard_state(&mut self, what: String) {
         self.complain(&format!("stored or received data makes no sense: {what}"));
         self.holdings.clear();
+        self.drop_copies();
         self.chores = [Chore::empty_engine()].into();
         (self.loader, self.hosting) = (None, None);
         if let Some(member) = &mut self.member {

@@ -12,6 +12,7 @@ mod cache;
 mod checkpoint;
 mod closed_engines;
 mod compute;
+mod copies;
 mod courier;
 mod crowding;
 mod holdings;
@@ -27,6 +28,7 @@ mod pipeline;
 mod questions;
 mod rates;
 mod seats;
+mod shelf;
 mod spilling;
 mod store_probe;
 #[cfg(test)]
@@ -64,6 +66,9 @@ pub struct Config {
     pub chain_links_max: usize,
     /// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
     pub load_bytes_per_thread: usize,
+    /// A successor keeps sections of this size packed for each loss, and the rest loaded. A thread unpacks and decodes them in about
+    /// a third of a second.
+    pub packed_bytes_per_thread: u64,
     /// Unless memory is short, the least time for which an epoch runs before a checkpoint within it. A crash or a move repeats about this
     /// much of a large epoch. But a view that is stopped after such a checkpoint makes all workers load their state again.
     pub step_checkpoint_interval: std::time::Duration,
@@ -87,6 +92,7 @@ impl Config {
             exchange: Default::default(),
             chain_links_max: 128,
             load_bytes_per_thread: 1024 * 1024,
+            packed_bytes_per_thread: 48 << 20,
             step_checkpoint_interval: std::time::Duration::from_secs(3),
             cache: None,
             clock: freshet_net::Clock::System,

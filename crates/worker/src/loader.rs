@@ -18,6 +18,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
 use crate::checkpoint::link::{Found, Unpacker};
 use crate::holdings::{Holdings, Lack};
+use crate::shelf::Shelf;
 
 /// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
 /// comes back to every object of the chains, and some stores fetch a whole object for any range of it. These sizes are
@@ -27,6 +28,8 @@ const GROUP_BYTES_MAX: u64 = 128 * 1024 * 1024;
 const GROUP_SHARE: u64 = 8;
 /// unless it is this small. Each one costs the store's latency.
 const GROUP_BYTES_MIN: u64 = 24 * 1024 * 1024;
+/// The size of a group of a successor's copies, for each thread.
+const COPIES_GROUP_BYTES: u64 = 8 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
 const GROUPS_MAX: u64 = 2;
 
@@ -49,7 +52,7 @@ pub struct Parcel {
 
 pub struct Loader {
     pub checkpoint: Step,
-    store: Store,
+    shelf: Shelf,
     group_bytes: u64,
     bulk: Arc<Bulk>,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
@@ -73,10 +76,10 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
 }
 
 /// Reads what these vnodes lack together, and yields each as soon as its sections are unpacked.
-pub fn read_group(store: Store, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<'static, Result<Read, StoreError>> {
+pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<'static, Result<Read, StoreError>> {
     let read = async move {
         let wanted = lacks.iter().map(|lack| (lack.vnode, lack.missing().to_vec())).collect();
-        let unpacker = Unpacker::read(&store, wanted, &bulk).await?;
+        let unpacker = Unpacker::read(&shelf, wanted, &bulk).await?;
         Ok(stream::try_unfold((unpacker, lacks.into_iter()), async |(mut unpacker, mut lacks)| {
             let Some(lack) = lacks.next() else { return Ok(None) };
             Ok(Some((lack.met_by(unpacker.next().await?), (unpacker, lacks))))
@@ -86,19 +89,19 @@ pub fn read_group(store: Store, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<
 }
 
 impl Loader {
-    pub fn new(store: Store, sources: &Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
+    pub fn new(shelf: Shelf, sources: &Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
         let reads = sources.indexes.iter().filter_map(|(index, vnodes)| {
             let mut behind: Vec<_> =
                 vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.step)).collect();
             behind.sort_by_key(|vnode| vnode.position());
-            (!behind.is_empty()).then(|| read_chains(store.clone(), *index, behind))
+            (!behind.is_empty()).then(|| read_chains(shelf.store.clone(), *index, behind))
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
         let (bulk, unread, reading, read) = Default::default();
         let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
         Loader {
             checkpoint: sources.step,
-            store,
+            shelf,
             group_bytes,
             bulk,
             chains,
@@ -112,21 +115,45 @@ impl Loader {
         }
     }
 
-    /// Makes these the only preloaded vnodes. Owned vnodes are left alone, since they have run on from their chains.
-    pub fn of_preloads(store: Store, mut preloads: Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
+    /// Makes these the only preloaded vnodes, beside the `others`. Owned vnodes are left alone, since they have run on from
+    /// their chains.
+    pub fn of_preloads(
+        shelf: Shelf,
+        mut preloads: Sources,
+        others: &BTreeSet<Vnode>,
+        holdings: &Holdings,
+        memory_budget: u64,
+    ) -> Loader {
         preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
-        let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
+        let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).chain(others).copied().collect();
         let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
-        let loader = Loader { staying, ..Loader::new(store, &preloads, holdings, memory_budget) };
+        let loader = Loader { staying, ..Loader::new(shelf, &preloads, holdings, memory_budget) };
         loader.bulk.set_can_wait(true);
+        loader
+    }
+
+    /// Makes up for these lacks of preloaded vnodes, and dismisses all that are not `staying`. It reads little ahead, so that
+    /// it unpacks no faster than the engine has time to spare.
+    pub fn of_copies(
+        shelf: Shelf,
+        step: Step,
+        lacks: Vec<Lack>,
+        staying: &BTreeSet<Vnode>,
+        holdings: &Holdings,
+    ) -> Loader {
+        let nothing = Sources { step, indexes: Vec::new() };
+        let mut loader = Loader::of_preloads(shelf, nothing, staying, holdings, 0);
+        (loader.chains, loader.group_bytes) = (None, COPIES_GROUP_BYTES * loader.shelf.threads as u64);
+        loader.shelf.threads = 1;
+        loader.plan(lacks);
         loader
     }
 
     /// Turns to a new generation's vnodes, and goes on with the reads that those need too.
     pub fn redirect(self, sources: &Sources, holdings: &Holdings) -> Loader {
-        let Loader { checkpoint, store, group_bytes, bulk, reading, awaited, read, .. } = self;
+        let Loader { checkpoint, shelf, group_bytes, bulk, reading, awaited, read, .. } = self;
         bulk.set_can_wait(false);
-        let new = Loader { group_bytes, ..Loader::new(store, sources, holdings, 0) };
+        let new = Loader { group_bytes, ..Loader::new(shelf, sources, holdings, 0) };
         // The objects of an earlier checkpoint may be collected at any time.
         if checkpoint == sources.step { Loader { bulk, reading, awaited, read, ..new } } else { new }
     }
@@ -147,7 +174,7 @@ impl Loader {
             }
             self.pending_bytes += bytes;
             self.awaited.extend(group.iter().map(|lack| (lack.vnode, lack.clone())));
-            self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.bulk)));
+            self.reading.push(read_group(self.shelf.clone(), group, Arc::clone(&self.bulk)));
         }
         let mut progress = Poll::Pending;
         while let Poll::Ready(Some(read)) = self.reading.poll_next_unpin(cx) {
@@ -224,7 +251,7 @@ impl Parcel {
         let parts = restore.sources.indexes.iter();
         let chains = try_join_all(parts.map(|(index, vnodes)| read_chains(store.clone(), *index, vnodes.clone())));
         let lacks = chains.await?.into_iter().flatten().map(|(vnode, chain)| Lack { vnode, chain, have: None });
-        let loads = read_group(store.clone(), lacks.collect(), Arc::default()).map_ok(|read| read.load);
+        let loads = read_group(Shelf::new(store.clone(), 1), lacks.collect(), Arc::default()).map_ok(|read| read.load);
         Ok((restore.kept, Parcel { loads: loads.try_collect().await?, bytes: 0 }))
     }
 

@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::checkpoint::{Arrangement, Waste};
+use crate::copies::Copies;
 use crate::courier::Courier;
 use crate::holdings::Holdings;
 use crate::housekeeping::{self, Housekeeping};
@@ -29,6 +30,7 @@ use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
 use crate::rates::ViewRates;
+use crate::shelf::Shelf;
 use crate::spilling::CacheOrders;
 use crate::store_probe::StoreProbe;
 use crate::timeline::Timeline;
@@ -70,6 +72,8 @@ pub(crate) struct Worker {
     pub member: Option<Member>,
     pub early: VecDeque<Envelope>,
     pub holdings: Holdings,
+    pub copies: Copies,
+    pub shelf: Shelf,
     pub cache_orders: CacheOrders,
     pub waste: Waste,
     pub arrangement: Arrangement,
@@ -172,7 +176,7 @@ async fn work(
         }
         // Framing a large result takes long if it must be swapped in. The leader's ticks must not queue behind that.
         may_frame = !has_more_to_send;
-        let Worker { network, compute, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
+        let Worker { network, compute, job, member, loader, holdings, copies, questions, .. } = &mut worker;
         tokio::select! {
             biased;
             () = &mut shutdown => worker.config.process.drain(),
@@ -214,7 +218,7 @@ async fn work(
                 LinkEvent::Other(event) => worker.receive(event),
             },
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
-            () = poll_fn(|cx| cache_orders.poll_mirrored(cx)) => {}
+            runs = poll_fn(|cx| copies.poll_progress(cx, holdings)) => runs.into_iter().for_each(|runs| worker.cache_orders.mirror(runs)),
             () = std::future::ready(()), if has_more_to_send => may_frame = true,
         }
         worker.advance(may_frame);
@@ -265,6 +269,8 @@ impl Worker {
             timeline: Timeline::new(replica.clone()),
             identity: Identity { name, address, replica, incarnation: store.nonce(), threads, memory_budget },
             config,
+            copies: Copies::default(),
+            shelf: Shelf::new(store.clone(), threads.into()),
             store,
             network,
             compute,
@@ -480,6 +486,7 @@ impl Worker {
     fn advance(&mut self, may_frame: bool) {
         self.progress.draining = self.config.process.is_draining();
         self.direct_loader();
+        self.direct_copies();
         if self.job.is_none() {
             self.start_job();
         }

@@ -48,7 +48,7 @@ impl Worker {
             (Order::Trace(epoch, age), _) => {
                 self.reports.push(Report::Timeline(epoch, self.timeline.report(epoch, age)))
             }
-            (Order::Mirror(sources), _) => self.mirror(&sources),
+            (Order::Inherit(inheritance), _) => self.copies.order(inheritance),
             (Order::Arrange(groups), _) => self.arrangement.regroup(&groups),
             (Order::Drain, _) => self.config.process.drain(),
             (Order::Serve(replicas), _) => self.config.process.want(replicas),
@@ -104,10 +104,11 @@ impl Worker {
             built,
         };
         if members == 1 {
-            self.cache_orders.stop_mirroring();
+            self.drop_copies();
         }
         self.cache_orders.keep_mirroring(self.holdings.runs_given_up(&assignment));
-        self.chores = [Chore::Restart(layout, self.holdings.start(&assignment))].into();
+        self.chores = [Chore::Restart(layout, self.holdings.start(&assignment, self.copies.are_kept()))].into();
+        self.copies.restart(&self.holdings);
         let mut member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
         self.early.retain(|envelope| envelope.generation >= generation);
         let (due, later) = self.early.drain(..).partition(|envelope| envelope.generation == generation);
@@ -122,7 +123,7 @@ impl Worker {
     fn rest(&mut self) {
         tracing::info!("no longer a member");
         self.holdings.clear();
-        self.cache_orders.stop_mirroring();
+        self.drop_copies();
         self.chores = [Chore::empty_engine()].into();
         self.replace_member(None);
     }
@@ -175,11 +176,13 @@ impl Worker {
             Some(member) if member.fault.is_some() && !member.engine_has_catalog() => None,
             // The store is read while the engine is still stepping back.
             Some(member) if !member.is_running() => {
-                Some(Loader::new(self.store.clone(), &member.assignment.checkpoint, holdings, budget))
+                Some(Loader::new(self.shelf.clone(), &member.assignment.checkpoint, holdings, budget))
             }
             _ => self.to_host.take().map(|hosting| {
                 self.hosting = Some(hosting.round);
-                Loader::of_preloads(self.store.clone(), hosting.preloads, holdings, budget)
+                self.copies.interrupt();
+                self.copies.hosted = hosting.preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
+                Loader::of_preloads(self.shelf.clone(), hosting.preloads, &self.copies.loaded, holdings, budget)
             }),
         };
     }

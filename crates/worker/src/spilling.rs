@@ -5,16 +5,15 @@ use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
 use freshet_protocol::author::Pending;
-use freshet_protocol::control::{Round, Sources};
+use freshet_protocol::control::Round;
 use freshet_protocol::runs::{RunChange, RunError, RunJob};
 use freshet_protocol::{Epoch, Extent, Generation};
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 
 use crate::cache::Wanted;
 use crate::checkpoint::{Destination, Draft};
 use crate::jobs::{Chore, Outcome, Task};
-use crate::loader::read_chains;
 use crate::node::Worker;
 
 /// A round of merges, from when it begins until a checkpoint that has its changes is committed.
@@ -54,20 +53,14 @@ pub struct CacheOrders {
     loaded_rounds: VecDeque<(Round, u64)>,
     /// The runs of the vnodes that this worker would inherit.
     mirrored: Vec<Extent>,
-    /// Reads the next such list. It gives `None` if the checkpoint has been collected meanwhile.
-    reading_mirrored: Option<BoxFuture<'static, Option<Vec<Extent>>>>,
 }
 
 impl CacheOrders {
-    /// Ready whenever the runs to mirror have been read.
-    pub fn poll_mirrored(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        let Some(reading) = &mut self.reading_mirrored else { return Poll::Pending };
-        if let Some(mirrored) = ready!(reading.poll_unpin(cx)) {
-            self.mirrored = mirrored;
-            self.told = None;
+    /// These runs, in place of all earlier ones.
+    pub fn mirror(&mut self, runs: Vec<Extent>) {
+        if runs != self.mirrored {
+            (self.mirrored, self.told) = (runs, None);
         }
-        self.reading_mirrored = None;
-        Poll::Ready(())
     }
 
     /// A worker is the likely successor of the vnodes that it gives up. So these runs stay until it hears what to mirror.
@@ -77,27 +70,9 @@ impl CacheOrders {
         self.mirrored.dedup();
         self.told = None;
     }
-
-    pub fn stop_mirroring(&mut self) {
-        self.mirrored.clear();
-        self.reading_mirrored = None;
-        self.told = None;
-    }
 }
 
 impl Worker {
-    /// An earlier order is finished first, or with a slow store none would be.
-    pub(crate) fn mirror(&mut self, sources: &Sources) {
-        if self.config.cache.is_none() || self.cache_orders.reading_mirrored.is_some() {
-            return;
-        }
-        let reads =
-            sources.indexes.iter().map(|(index, vnodes)| read_chains(self.store.clone(), *index, vnodes.clone()));
-        let runs = try_join_all(reads)
-            .map(|parts| Some(parts.ok()?.into_iter().flatten().flat_map(|(_, chain)| chain.runs).collect()));
-        self.cache_orders.reading_mirrored = Some(runs.boxed());
-    }
-
     /// After each of our checkpoints: the engine adopts its runs, and may then plan merges.
     pub(crate) fn adopt(&mut self) -> Option<Task> {
         let adoption = self.holdings.take_adoption()?;
@@ -150,7 +125,9 @@ impl Worker {
     pub(crate) fn direct_cache(&mut self) {
         let (orders, cache) = (&mut self.cache_orders, self.config.cache.as_deref());
         let is_copied = |(_, version): &mut (Round, u64)| cache.is_none_or(|cache| cache.has_copied(*version));
-        while let Some((round, _)) = orders.loaded_rounds.pop_front_if(is_copied) {
+        // A joiner has nothing else to do, so it makes its copies before it joins.
+        let is_ready = self.member.is_some() || !self.copies.are_awaited();
+        while let Some((round, _)) = orders.loaded_rounds.pop_front_if(|round| is_ready && is_copied(round)) {
             self.progress.hosted = Some(round);
         }
         let Some(cache) = cache else { return };
@@ -236,7 +213,7 @@ mod tests {
             stopped_tables: Vec::new(),
             is_frugal: false,
             forked_for: Vec::new(),
-            checkpoint: Sources::default(),
+            checkpoint: Default::default(),
             part: None,
             catalog: CatalogRef::default(),
             built: CatalogVersion(0),

@@ -10,7 +10,6 @@ mod elsewhere;
 mod failure;
 mod fitness;
 mod forking;
-mod mirrors;
 mod moving;
 mod owed;
 mod parts;
@@ -22,6 +21,7 @@ mod sides;
 mod skew;
 mod slow;
 mod storeless;
+mod successors;
 mod target;
 #[cfg(test)]
 mod tests_of_room;
@@ -56,13 +56,13 @@ use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use forking::Remedy;
-use mirrors::Mirrors;
 use moving::{Move, Preload};
 use owed::Verdict;
 use preloads::Preloads;
 use replay::ReplayCost;
 use shown::Shown;
 use skew::Skew;
+use successors::Successors;
 use warden::{Stall, TableChanges};
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
@@ -140,7 +140,7 @@ pub struct Steering {
     /// When the store last kept a member waiting for [`OPTIONAL_PAUSE_MAX`].
     store_lagged: Option<Instant>,
     preloads: Preloads,
-    mirrors: Mirrors,
+    successors: Successors,
     suspects: BTreeSet<Name>,
     /// The joiners for which the team has stepped back since its last checkpoint. One that keeps failing gets no second turn.
     hurried: BTreeSet<Name>,
@@ -172,7 +172,7 @@ impl Steering {
             replay_cost: ReplayCost::unknown(now),
             store_lagged: None,
             preloads: Preloads::new(term),
-            mirrors: Mirrors::default(),
+            successors: Successors::default(),
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
@@ -573,6 +573,7 @@ impl Steering {
             let groups = losses.remove(&owner.name).unwrap_or_default();
             self.roster.order_member(owner, Order::Arrange(groups.into_values().collect()));
         }
+        self.successors.expect_joiners(&target, &mut self.roster, ledger);
         // A fork's engines may be too busy ever to preload.
         let preloaded = (steps_back && ledger.id.team.is_fork()).then_some(now);
         self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded, steps_back });
@@ -606,6 +607,10 @@ impl Steering {
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
         self.replay_cost.observe(now, members().map(|known| known.vitals.pace.busy).fold(0.0, f32::max));
+        let is_catching_up = self.replay_cost.is_catching_up(now, admission.backlog_age(now));
+        if admission.backlog_age(now) > LATE {
+            self.successors.dismiss_joiners(&mut self.roster, ledger);
+        }
         let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
         // A split and a loan wait for a checkpoint that has the newest views whole.
         let can_wait = !is_awaited
@@ -635,7 +640,9 @@ impl Steering {
                 step: early.unwrap_or(
                     ledger.nearest_unskipped(self.dispatched.max(ledger.newest_checkpoint().step().epoch)).into(),
                 ),
-                compact: self.moving.as_ref().is_none_or(|it| it.preloaded.is_none()) && self.saving.is_none(),
+                compact: self.moving.as_ref().is_none_or(|it| it.preloaded.is_none())
+                    && self.saving.is_none()
+                    && (frees || !is_catching_up),
                 is_moving: self.moving.as_ref().is_some_and(|it| self.preloads.are_hosted(it.round, &self.roster)),
                 spread: match paused.is_some() || self.is_handing_over() || admission.needs_checkpoint() {
                     true => Duration::ZERO,
@@ -661,14 +668,15 @@ impl Steering {
         if self.moving.is_some() || !self.suspects.is_empty() {
             self.preloads.follow(&mut self.roster, ledger.checkpoint);
         }
-        self.mirrors.follow(now, &mut self.roster, ledger, self.moving.is_some());
+        self.successors.follow(now, &mut self.roster, ledger, self.moving.is_some(), self.config.cold_bytes_max);
     }
 
     /// A generation is in the log, and its members have been told.
     pub fn started(&mut self, now: Instant, ledger: &ReplicaLedger) {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
-        self.mirrors = Mirrors::start(&mut self.roster, ledger);
+        self.successors.restart(&mut self.roster, ledger);
+        self.replay_cost.begin_generation(now);
         self.suspects.clear();
         self.skew.note_placement(now);
         for worker in ledger.members.workers.iter().filter(|_| self.doctor.warden.is_wary()) {

@@ -12,22 +12,39 @@ use tokio::time::Instant;
 const REPLAY_MAX: Duration = Duration::from_millis(500);
 /// Nobody waits for the replay of a twin. Its length is only the time for which a second fault would not be hidden.
 const TWIN_REPLAY_MAX: Duration = Duration::from_millis(1500);
+/// A new generation has caught up once its oldest open epoch is younger than this. One that is overloaded may never do so, and
+/// its chains must not grow for longer than the second time.
+const CAUGHT_UP_AGE: Duration = Duration::from_millis(500);
+const CATCHING_UP_MAX: Duration = Duration::from_secs(20);
 
 pub struct ReplayCost {
     /// For how long the busiest member has computed since the last checkpoint was ordered.
     work: Duration,
     observed: Instant,
+    /// When the generation began, until it has caught up.
+    catching_up: Option<Instant>,
 }
 
 impl ReplayCost {
     /// For a new leader, which has not seen what the unsaved epochs took.
     pub fn unknown(now: Instant) -> ReplayCost {
-        ReplayCost { work: TWIN_REPLAY_MAX, observed: now }
+        ReplayCost { work: TWIN_REPLAY_MAX, observed: now, catching_up: None }
     }
 
     /// The busiest member has computed for this share of the time since the last call.
     pub fn observe(&mut self, now: Instant, busy: f32) {
         self.work += (now - std::mem::replace(&mut self.observed, now)).mul_f32(busy.clamp(0.0, 1.0));
+    }
+
+    pub fn begin_generation(&mut self, now: Instant) {
+        self.catching_up = Some(now);
+    }
+
+    /// Whether a new generation is still working off its backlog. Rewrites are put off until it has.
+    pub fn is_catching_up(&mut self, now: Instant, backlog_age: Duration) -> bool {
+        let is_over = |took: Duration| took > CATCHING_UP_MAX || took > CAUGHT_UP_AGE && backlog_age < CAUGHT_UP_AGE;
+        self.catching_up.take_if(|began| is_over(now - *began));
+        self.catching_up.is_some()
     }
 
     /// A checkpoint has been ordered.

@@ -172,6 +172,12 @@ impl Target {
         &self.workers
     }
 
+    /// Its placement alone, from which to derive later ones.
+    pub fn as_members(&self) -> Members {
+        let (workers, weights, places) = (self.workers.clone(), self.weights.clone(), self.places.clone());
+        Members { workers, weights, places, owners: self.owners.clone(), ..Members::default() }
+    }
+
     /// Notes each worker's place in the roster.
     pub fn announce_places(&self, roster: &mut Roster) {
         for (worker, place) in &self.places[..self.workers.len().min(self.places.len())] {

@@ -10,7 +10,7 @@ mod archive;
 mod pieces;
 mod sections;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub struct History {
     newest: Option<(Epoch, Timestamp)>,
     /// Sections that were loaded and not yet merged into the logs. Those of preloaded vnodes stay here.
     loaded: BTreeMap<Vnode, Vec<Vec<u8>>>,
+    /// As [`freshet_protocol::engine::Engine::note_copies`]. Their sections count against no budget.
+    pub copies: BTreeSet<Vnode>,
     /// The size of those sections when they were last trimmed, and the bytes that have been loaded since.
     trimmed_bytes: usize,
     untrimmed_bytes: usize,
@@ -348,9 +350,20 @@ impl History {
         self.views.iter().map(|(view, log)| (*view, log.bytes as u64))
     }
 
+    /// Those of the copies, or else all the others.
+    fn loaded_sections(&self, of_copies: bool) -> impl Iterator<Item = &Vec<u8>> {
+        let is_copy = |vnode: &Vnode| self.copies.contains(vnode) && self.owned.get(vnode.index()) != Some(&true);
+        self.loaded.iter().filter(move |(vnode, _)| is_copy(vnode) == of_copies).flat_map(|(_, sections)| sections)
+    }
+
+    pub fn copy_bytes(&self) -> u64 {
+        self.loaded_sections(true).map(Vec::len).sum::<usize>() as u64
+    }
+
+    /// Without the copies.
     pub fn footprint(&self) -> u64 {
         let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Bytes)>());
-        logs.chain(self.loaded.values().flatten().map(Vec::len))
+        logs.chain(self.loaded_sections(false).map(Vec::len))
             .chain([self.overdue_bytes(), self.archives_footprint()])
             .sum::<usize>() as u64
     }

@@ -22,6 +22,11 @@ enum Item<'a> {
 }
 
 impl<'a> Item<'a> {
+    fn epoch(&self) -> Epoch {
+        let (Item::Floor(_, epoch) | Item::Change(_, epoch, _)) = *self;
+        epoch
+    }
+
     fn write(&self, out: &mut Vec<u8>) {
         let (view, epoch, change) = match *self {
             Item::Floor(view, epoch) => (view, epoch, &[][..]),
@@ -62,8 +67,7 @@ impl CheckedSections {
                 if let Item::Change(_, _, change) = item {
                     Changes::check(change)?;
                 }
-                let (Item::Floor(_, epoch) | Item::Change(_, epoch, _)) = item;
-                newest = newest.max(epoch);
+                newest = newest.max(item.epoch());
             }
         }
         let sections = sections.iter().filter(|section| !section.is_empty()).map(|section| section.to_vec());
@@ -218,11 +222,15 @@ impl History {
         }
         self.untrimmed_bytes += checked.sections.iter().map(Vec::len).sum::<usize>();
         if !checked.sections.is_empty() {
-            self.loaded.entry(vnode).or_default().extend(checked.sections);
+            let sections = self.loaded.entry(vnode).or_default();
+            // A copy may follow its owner for ever, so it lets go of what has aged.
+            let has_aged = |section: &&Vec<u8>| Item::all(section).all(|item| item.epoch() <= self.floor);
+            sections.drain(..sections.iter().take_while(has_aged).count());
+            sections.extend(checked.sections);
         }
         if self.untrimmed_bytes > UNTRIMMED_BYTES_MAX.max(self.trimmed_bytes / 4) {
             self.trim_loaded();
-            (self.trimmed_bytes, self.untrimmed_bytes) = (self.loaded.values().flatten().map(Vec::len).sum(), 0);
+            (self.trimmed_bytes, self.untrimmed_bytes) = (self.loaded_sections(false).map(Vec::len).sum(), 0);
         }
         self.loaded_upto = self.loaded_upto.max(checked.newest);
         self.unmerged_upto = Some(self.loaded_upto);
@@ -231,11 +239,11 @@ impl History {
     /// Whether some view's loaded sections and its log together are over its budget.
     fn has_loaded_too_much(&self) -> bool {
         let largest_log = self.views.values().map(|log| log.bytes).max().unwrap_or(0);
-        if largest_log + self.loaded.values().flatten().map(Vec::len).sum::<usize>() <= VIEW_BYTES_MAX {
+        if largest_log + self.loaded_sections(false).map(Vec::len).sum::<usize>() <= VIEW_BYTES_MAX {
             return false;
         }
         let mut sizes: HashMap<ViewId, usize> = self.views.iter().map(|(view, log)| (*view, log.bytes)).collect();
-        for item in self.loaded.values().flatten().flat_map(|section| Item::all(section)) {
+        for item in self.loaded_sections(false).flat_map(|section| Item::all(section)) {
             if let Item::Change(view, _, change) = item {
                 *sizes.entry(view).or_default() += size_of::<Vnode>() + change.len();
             }
@@ -250,7 +258,7 @@ impl History {
             return;
         }
         let mut sizes = BTreeMap::<ViewId, BTreeMap<Epoch, usize>>::new();
-        for item in self.loaded.values().flatten().flat_map(|section| Item::all(section)) {
+        for item in self.loaded_sections(false).flat_map(|section| Item::all(section)) {
             if let Item::Change(view, epoch, change) = item {
                 *sizes.entry(view).or_default().entry(epoch).or_default() += size_of::<Vnode>() + change.len();
             }

@@ -16,6 +16,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::distinct;
 use crate::node::breathe;
+use crate::shelf::Shelf;
 
 pub const HEAD_BYTES: usize = 14;
 /// A link of format 2 begins with the epoch of a checkpoint, which is never zero.
@@ -27,6 +28,8 @@ const LINK_BYTES: usize = 128 << 10;
 const GROUP_LINK_BYTES: usize = 24 << 10;
 /// A frame holds at most this much, so that packing it keeps heartbeats waiting for only about a millisecond.
 const FRAME_BYTES_MAX: usize = 256 << 10;
+/// Where several threads unpack, each gets about this much of the links at a time, which takes it a few milliseconds.
+const THREAD_BYTES: usize = 1 << 20;
 const ZSTD_LEVEL: i32 = 3;
 /// A checkpoint with more bytes of changes than this takes the quick level, which writes 6% more. Compressing is
 /// then a tenth of a worker's CPU time.
@@ -39,6 +42,8 @@ pub struct Section {
     pub epoch: Epoch,
     pub bytes: Bytes,
 }
+
+type Sections = Vec<(Vnode, Section)>;
 
 /// Gathers sections into one link after another.
 pub struct Packer {
@@ -101,27 +106,53 @@ impl Packer {
 }
 
 /// Every section of a link. One of format 2 does not say whose they are, and is only in the chain of `holder`.
-async fn unpack(link: &[u8], holder: Vnode, decompressor: &mut Decompressor<'_>) -> Option<Vec<(Vnode, Section)>> {
+async fn unpack(link: &[u8], holder: Vnode, decompressor: &mut Decompressor<'_>) -> Option<Sections> {
     let Some(mut frames) = link.strip_prefix(&MARK) else { return unpack_format_2(link, holder) };
     let mut unpacked = Vec::new();
     while !frames.is_empty() {
-        let length = frames.try_get_u32_le().ok()?;
-        let frame = decompressor.decompress(frames.split_off(..length as usize)?, FRAME_BYTES_MAX).ok()?;
-        breathe(frame.len()).await;
-        if unpacked.is_empty() { unpacked = frame } else { unpacked.extend(frame) }
+        breathe(unpack_frame(&mut frames, &mut unpacked, decompressor)?).await;
     }
+    split(unpacked)
+}
+
+/// As [`unpack`], for a link of this format and a thread that nothing else waits for.
+fn unpack_at_once(link: &[u8], decompressor: &mut Decompressor<'_>) -> Option<Sections> {
+    let (mut frames, mut unpacked) = (link.strip_prefix(&MARK)?, Vec::new());
+    while !frames.is_empty() {
+        unpack_frame(&mut frames, &mut unpacked, decompressor)?;
+    }
+    split(unpacked)
+}
+
+/// Appends what the first frame holds, and returns its size.
+fn unpack_frame(frames: &mut &[u8], unpacked: &mut Vec<u8>, decompressor: &mut Decompressor<'_>) -> Option<usize> {
+    let length = frames.try_get_u32_le().ok()?;
+    let frame = decompressor.decompress(frames.split_off(..length as usize)?, FRAME_BYTES_MAX).ok()?;
+    let bytes = frame.len();
+    if unpacked.is_empty() {
+        *unpacked = frame
+    } else {
+        unpacked.extend(frame)
+    }
+    Some(bytes)
+}
+
+fn split(unpacked: Vec<u8>) -> Option<Sections> {
     let (mut rest, mut sections) = (Bytes::from(unpacked), Vec::new());
+    let small = LINK_BYTES.max(rest.len() / 2);
     while !rest.is_empty() {
         let (vnode, epoch) = (Vnode(rest.try_get_u16_le().ok()?), Epoch(rest.try_get_u64_le().ok()?));
         let length = rest.try_get_u32_le().ok()? as usize;
         let bytes = (length <= rest.len()).then(|| rest.split_to(length))?;
+        // A small section must not keep those of others in memory.
+        let bytes = if length < small { Bytes::copy_from_slice(&bytes) } else { bytes };
         sections.push((vnode, Section { epoch, bytes }));
     }
     Some(sections)
 }
 
 /// There each section is `epoch u64, length u32, packed length u32, lz4`.
-fn unpack_format_2(mut link: &[u8], vnode: Vnode) -> Option<Vec<(Vnode, Section)>> {
+fn unpack_format_2(mut link: &[u8], vnode: Vnode) -> Option<Sections> {
     let mut sections = Vec::new();
     while !link.is_empty() {
         let mut head = link.split_off(..16)?;
@@ -150,19 +181,19 @@ pub struct Unpacker {
     /// What the links that have been unpacked hold of those vnodes.
     unpacked: HashMap<Vnode, HashMap<Extent, Found>>,
     decompressor: Decompressor<'static>,
+    threads: usize,
 }
 
 impl Unpacker {
     /// Reads these links of these vnodes.
     pub async fn read(
-        store: &Store,
+        shelf: &Shelf,
         wanted: VecDeque<(Vnode, Vec<Extent>)>,
         bulk: &Bulk,
     ) -> Result<Unpacker, StoreError> {
-        let extents = Vec::from_iter(distinct(wanted.iter().flat_map(|(_, links)| links)));
-        let links = store.read_bulk(&extents, bulk).await?;
         Ok(Unpacker {
-            packed: extents.into_iter().zip(links).collect(),
+            packed: shelf.read(distinct(wanted.iter().flat_map(|(_, links)| links)), bulk).await?,
+            threads: shelf.threads,
             unpacked: wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect(),
             wanted,
             decompressor: Decompressor::new().expect("it needs no dictionary"),
@@ -171,10 +202,14 @@ impl Unpacker {
 
     /// What its links hold of the next vnode.
     pub async fn next(&mut self) -> Result<Found, StoreError> {
+        while self.unpack_on_threads()? {
+            breathe(THREAD_BYTES).await;
+        }
         let (vnode, links) = self.wanted.pop_front().expect("a vnode is still to come");
         for &extent in &links {
             if let Some(link) = self.packed.remove(&extent) {
-                self.unpack(extent, &link, vnode).await.ok_or_else(|| StoreError::senseless(extent.object))?;
+                let sections = unpack(&link, vnode, &mut self.decompressor).await;
+                self.file(extent, link.len(), sections)?;
             }
         }
         let (mut by_link, mut all) = (self.unpacked.remove(&vnode).unwrap_or_default(), Found::default());
@@ -186,27 +221,60 @@ impl Unpacker {
         Ok(all)
     }
 
-    async fn unpack(&mut self, extent: Extent, link: &[u8], holder: Vnode) -> Option<()> {
-        let sections = unpack(link, holder, &mut self.decompressor).await?;
-        let unpacked_bytes: usize = sections.iter().map(|(_, section)| HEAD_BYTES + section.bytes.len()).sum();
-        for (vnode, mut section) in sections {
-            let Some(by_link) = self.unpacked.get_mut(&vnode) else { continue };
-            // A small section must not keep those of others in memory.
-            if section.bytes.len() < LINK_BYTES.max(unpacked_bytes / 2) {
-                section.bytes = Bytes::copy_from_slice(&section.bytes);
+    /// Unpacks the links that come next, unless the next vnode needs none or they are too few to share. Says whether it did.
+    fn unpack_on_threads(&mut self) -> Result<bool, StoreError> {
+        let is_fit = |link: &Bytes| link.len() <= THREAD_BYTES && link.starts_with(&MARK);
+        if self.threads < 2 || !self.wanted[0].1.iter().filter_map(|extent| self.packed.get(extent)).any(is_fit) {
+            return Ok(false);
+        }
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        for extent in self.wanted.iter().flat_map(|(_, links)| links) {
+            if bytes >= self.threads * THREAD_BYTES {
+                break;
             }
+            if self.packed.get(extent).is_some_and(is_fit) {
+                let link = self.packed.remove(extent).expect("it was just seen");
+                bytes += link.len();
+                batch.push((*extent, link));
+            }
+        }
+        let unpack_all = |links: &[(Extent, Bytes)]| {
+            let mut decompressor = Decompressor::new().expect("it needs no dictionary");
+            Vec::from_iter(links.iter().map(|(_, link)| unpack_at_once(link, &mut decompressor)))
+        };
+        let mut shares = batch.chunks(batch.len().div_ceil(bytes.div_ceil(THREAD_BYTES)));
+        let unpacked = std::thread::scope(|scope| {
+            let own = shares.next().expect("the batch has a link");
+            let helpers = Vec::from_iter(shares.map(|links| scope.spawn(move || unpack_all(links))));
+            let mut unpacked = unpack_all(own);
+            unpacked.extend(helpers.into_iter().flat_map(|helper| helper.join().expect("unpacking does not panic")));
+            unpacked
+        });
+        for ((extent, link), sections) in batch.iter().zip(unpacked) {
+            self.file(*extent, link.len(), sections)?;
+        }
+        Ok(true)
+    }
+
+    /// Keeps the wanted sections of a link that had this size.
+    fn file(&mut self, extent: Extent, packed_bytes: usize, sections: Option<Sections>) -> Result<(), StoreError> {
+        let sections = sections.ok_or_else(|| StoreError::senseless(extent.object))?;
+        let unpacked_bytes: usize = sections.iter().map(|(_, section)| HEAD_BYTES + section.bytes.len()).sum();
+        for (vnode, section) in sections {
+            let Some(by_link) = self.unpacked.get_mut(&vnode) else { continue };
             let found = by_link.entry(extent).or_default();
-            found.stored_bytes += (link.len() * (HEAD_BYTES + section.bytes.len())).div_ceil(unpacked_bytes);
+            found.stored_bytes += (packed_bytes * (HEAD_BYTES + section.bytes.len())).div_ceil(unpacked_bytes);
             found.sections.push(section);
         }
-        Some(())
+        Ok(())
     }
 }
 
 /// Reads each vnode's sections out of these of its links, and gives them in the order of `wanted`.
 pub async fn read(store: &Store, wanted: &[(Vnode, &[Extent])]) -> Result<Vec<Found>, StoreError> {
     let links = wanted.iter().map(|(vnode, links)| (*vnode, links.to_vec())).collect();
-    let (mut unpacker, mut found) = (Unpacker::read(store, links, &Bulk::default()).await?, Vec::new());
+    let (mut unpacker, mut found) =
+        (Unpacker::read(&Shelf::new(store.clone(), 1), links, &Bulk::default()).await?, Vec::new());
     for _ in wanted {
         found.push(unpacker.next().await?);
     }
@@ -240,6 +308,26 @@ mod tests {
         let found = read(&store, &[(Vnode::SHARED, link), (Vnode(9), link)]).await.unwrap();
         assert!(found[0].sections == last && found[1].sections == first);
         assert!(read(&store, &[(Vnode(9), link), (Vnode(1), link)]).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn several_threads_unpack_what_one_does_and_the_shelf_spares_the_store() {
+        let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
+        let (mut object, mut wanted, mut sections) = (store.object(Kind::State, Epoch(5)), VecDeque::new(), Vec::new());
+        for vnode in (0..60).map(Vnode) {
+            let words = if vnode.0 == 20 { THREAD_BYTES / 4 } else { 12_000 };
+            sections.push(section(5, &Vec::from_iter((0..words).flat_map(|_| store.nonce().to_le_bytes()))));
+            packer.add(vnode, &sections[vnode.index()..]).await;
+            wanted.push_back((vnode, vec![object.push(packer.take().await.0)]));
+        }
+        let (shelf, key) = (Shelf::new(store.clone(), 3), object.key());
+        store.put(object).await;
+        shelf.clone().stock(wanted.iter().map(|(_, links)| links[0]).collect()).await.unwrap();
+        store.delete(vec![key.to_string()]).await;
+        let mut unpacker = Unpacker::read(&shelf, wanted, &Bulk::default()).await.unwrap();
+        for section in sections {
+            assert!(unpacker.next().await.unwrap().sections == [section]);
+        }
     }
 
     #[tokio::test]

@@ -61,7 +61,7 @@ pub fn distinct_links(chains: &Chains) -> BTreeSet<Extent> {
     distinct(chains.values().flat_map(|chain| &chain.links))
 }
 
-fn distinct<'a>(links: impl Iterator<Item = &'a Extent>) -> BTreeSet<Extent> {
+pub fn distinct<'a>(links: impl Iterator<Item = &'a Extent>) -> BTreeSet<Extent> {
     // Each link comes dozens of times, and a hash table finds that out sooner than a tree.
     let mut seen = HashSet::with_hasher(FixedState::default());
     links.copied().filter(|link| seen.insert(*link)).collect()
@@ -393,7 +393,8 @@ mod tests {
         assert!(links.len() < 16, "{} links", links.len());
         for have in 0..=100 {
             let lack = Lack { vnode: VNODE, chain: chains[&VNODE].clone(), have: Some(Epoch(have.into())) };
-            let mut reads = crate::loader::read_group(store.clone(), vec![lack], Arc::default());
+            let mut reads =
+                crate::loader::read_group(crate::shelf::Shelf::new(store.clone(), 1), vec![lack], Arc::default());
             let read = futures::StreamExt::next(&mut reads).await.unwrap().unwrap();
             assert_eq!(read.load.sections.concat(), Vec::from_iter(have + 1..=100u8));
         }
