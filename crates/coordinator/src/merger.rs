@@ -32,7 +32,7 @@ impl Merger {
         if self.running.is_terminated()
             && let Some(pages) = ledger.pages_to_merge(&self.unreadable)
         {
-            let (store, ledger) = (self.store.clone(), ledger.clone());
+            let (store, ledger) = (self.store.patient(), ledger.clone());
             let extents = pages.iter().map(|page| page.extent).collect();
             self.run(async move {
                 let merge = Merge::read(&store, &ledger, pages).await;

@@ -132,7 +132,8 @@ impl Node {
         // A store that throttles gets fewer entries, with more batches in each.
         let mut append_at = Instant::now();
         let mut compact_at = Instant::now() + collect_interval;
-        let mut collector = Some(Collector::new(self.log.clone(), orphan_epochs));
+        let mut collector =
+            Some(Collector::new(Log::new(self.log.store.patient(), self.log.block_entries), orphan_epochs));
         let (mut collect_began, mut collect_at) = (Instant::now(), Instant::now() + collect_interval);
         let (mut peers, mut ticks) = (BTreeSet::<Peer>::new(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

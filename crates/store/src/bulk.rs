@@ -5,6 +5,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use crate::persist::Urgency;
+
 /// The requests that a read which can wait has in flight at first, and at the least.
 const WINDOW_START: usize = 4;
 const WINDOW_MIN: usize = 2;
@@ -20,6 +22,11 @@ impl Bulk {
     /// Whether the store has answered since the last call. That tells a large read that makes progress from one that is stuck.
     pub fn take_answered(&self) -> bool {
         self.answered.swap(false, Relaxed)
+    }
+
+    /// That of its requests, if the store's handle has this one.
+    pub(crate) fn urgency(&self, of_handle: Urgency) -> Urgency {
+        if self.can_wait.load(Relaxed) { Urgency::Patient } else { of_handle }
     }
 
     /// It also applies to the reads that have begun.

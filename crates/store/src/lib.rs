@@ -18,6 +18,7 @@ mod bulk;
 mod directory;
 mod file_threads;
 mod identity;
+mod keys;
 mod listing;
 pub mod lz4;
 mod named;
@@ -44,8 +45,8 @@ pub use file_threads::limit_file_threads;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
-pub use open::bucket_from_environment;
 pub use open::{Expected, Found, OpenError};
+pub use open::{bucket_from_environment, connect_to_s3};
 
 /// Why an object can't be read. Retrying does not help with any of these.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -95,7 +96,7 @@ impl StoreError {
 
 /// A handle to a store. Its clones share their connections and statistics.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(Arc<Shared>, persist::Urgency);
 
 struct Shared {
     backend: Arc<dyn ObjectStore>,
@@ -123,7 +124,7 @@ impl Store {
     }
 
     fn new(backend: Arc<dyn ObjectStore>, pages: Option<listing::Pages>, seed: u64, hedged: bool) -> Store {
-        Store(Arc::new(Shared {
+        let shared = Shared {
             backend,
             pages,
             directory: OnceLock::new(),
@@ -134,7 +135,14 @@ impl Store {
             refused_deletion: Mutex::default(),
             identity: OnceLock::new(),
             bookmark: OnceLock::new(),
-        }))
+        };
+        Store(Arc::new(shared), persist::Urgency::Urgent)
+    }
+
+    /// A handle for work that nobody waits for. While the store says that it gets too many requests, this one's reads and
+    /// listings leave the quota to the others.
+    pub fn patient(&self) -> Store {
+        Store(Arc::clone(&self.0), persist::Urgency::Patient)
     }
 
     /// Whether the store is a directory, where a read costs far less than a write.

@@ -35,7 +35,7 @@ impl Store {
     /// As [`Store::list`], but it spends no time on the names that sort before `after`.
     pub async fn list_after(&self, folder: &str, after: Option<&str>) -> Vec<String> {
         let mut names = Vec::new();
-        self.scan_after(folder, after, |stored| names.extend(self.own_name(stored).map(String::from))).await;
+        self.scan_after(folder, after, |_| None, |stored| names.extend(self.own_name(stored).map(String::from))).await;
         names.sort_unstable();
         names.dedup();
         names
@@ -58,10 +58,17 @@ impl Store {
     ///
     /// A bucket also lists what is in folders further down, which may be another store with the same names. That is left out.
     pub(crate) async fn scan(&self, folder: &str, visit: impl FnMut(&str)) {
-        self.scan_after(folder, None, visit).await;
+        self.scan_after(folder, None, |_| None, visit).await;
     }
 
-    async fn scan_after(&self, folder: &str, after: Option<&str>, mut visit: impl FnMut(&str)) {
+    /// A bucket lists in order. So if `leap` gives a later name for the last of a page, the next page begins after that one.
+    pub(crate) async fn scan_after(
+        &self,
+        folder: &str,
+        after: Option<&str>,
+        leap: impl Fn(&str) -> Option<String>,
+        mut visit: impl FnMut(&str),
+    ) {
         let depth = self.0.pages.as_ref().map_or(0, |pages| pages.root.parts().count()) + 2;
         let mut visit_all = |page: &[ObjectMeta]| {
             let own = page.iter().filter(|it| it.location.parts().count() == depth);
@@ -73,11 +80,15 @@ impl Store {
                 PaginatedListOptions { offset: after.map(|name| format!("{prefix}{name}")), ..Default::default() };
             loop {
                 let request = || bucket.list_paginated(Some(&prefix), options.clone());
-                let page = self.0.reads.persist(PAGE_BYTES, request).await;
+                let page = self.0.reads.persist_as(self.1, PAGE_BYTES, request).await;
                 visit_all(&page.result.objects);
                 options.page_token = page.page_token.filter(|token| !token.is_empty());
                 if options.page_token.is_none() {
                     return;
+                }
+                let last = page.result.objects.last().filter(|it| it.location.parts().count() == depth);
+                if let Some(name) = last.and_then(|it| it.location.filename()).and_then(&leap) {
+                    options = PaginatedListOptions { offset: Some(format!("{prefix}{name}")), ..Default::default() };
                 }
             }
         }
@@ -95,12 +106,53 @@ impl Store {
             Ok(page)
         };
         loop {
-            let page = self.0.reads.persist(PAGE_BYTES, request).await;
+            let page = self.0.reads.persist_as(self.1, PAGE_BYTES, request).await;
             visit_all(&page);
             if page.len() < PAGE_NAMES {
                 return;
             }
             tokio::task::yield_now().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::{Epoch, Kind};
+    use object_store::list::PaginatedListResult;
+    use object_store::memory::InMemory;
+    use object_store::{ListResult, ObjectStore};
+
+    use super::*;
+
+    /// Lists ten names at a time.
+    struct SmallPages(Arc<InMemory>);
+
+    #[async_trait::async_trait]
+    impl PaginatedListStore for SmallPages {
+        async fn list_paginated(
+            &self,
+            _: Option<&str>,
+            at: PaginatedListOptions,
+        ) -> object_store::Result<PaginatedListResult> {
+            let after = Path::from(at.page_token.or(at.offset).unwrap_or_default());
+            let objects: Vec<ObjectMeta> = self.0.list_with_offset(None, &after).take(10).try_collect().await?;
+            let page_token = objects.get(9).map(|last| last.location.to_string());
+            let result = ListResult { objects, common_prefixes: Vec::new(), extensions: Default::default() };
+            Ok(PaginatedListResult { result, page_token })
+        }
+    }
+
+    #[tokio::test]
+    async fn a_skipped_range_costs_at_most_one_page() {
+        let files = Arc::new(InMemory::new());
+        let pages = Pages { bucket: Arc::new(SmallPages(files.clone())), root: Path::default() };
+        let (store, mut seen) = (Store::new(files, Some(pages), 0, false), Vec::new());
+        for born in 0..1000 {
+            store.put(store.object(Kind::Segment, Epoch(born))).await;
+        }
+        let skipped = [Epoch(5)..Epoch(500), Epoch(512)..Epoch(995)];
+        store.scan_objects(Kind::Segment, &skipped, |key| seen.push(key.born.0)).await;
+        assert_eq!(seen, Vec::from_iter((0..10).chain(500..520).chain(995..1000)));
     }
 }

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::bulk::Window;
 use crate::directory::Demand;
+use crate::persist::{Urgency, is_throttling};
 use crate::{Block, Bulk, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
@@ -193,7 +194,7 @@ impl Store {
         let in_flight = (IN_FLIGHT_BYTES / largest.max(1)).clamp(REQUESTS_MIN, REQUESTS_MAX);
         let mut requests = requests.into_iter().map(|request| async move {
             let (began, path) = (Instant::now(), request.object.to_string());
-            let bytes = self.read_range(&path, request.range.clone()).await?;
+            let bytes = self.read_range(&path, request.range.clone(), bulk.urgency(self.1)).await?;
             Ok::<_, StoreError>((request, path, bytes, began.elapsed()))
         });
         let (mut window, mut replies) = (Window::new(bulk, in_flight as usize), FuturesUnordered::new());
@@ -239,13 +240,14 @@ impl Store {
     }
 
     /// Reads a byte range. The result is shorter than the range if the object ends before the range does.
-    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+    async fn read_range(&self, name: &str, range: Range<u64>, urgency: Urgency) -> Result<Bytes, StoreError> {
         let (backend, path) = (&self.0.backend, Path::from(self.stored_name(name)));
         let request = || async {
             let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
             match backend.get_opts(&path, options).await {
                 Ok(found) => found.bytes().await.map(Some),
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) if is_throttling(&error.to_string()) => Err(error),
                 // A range beyond the end looks like any other failure, but retrying it would never end.
                 Err(error) => match backend.head(&path).await {
                     Ok(meta) if meta.size <= range.start || range.is_empty() => Ok(Some(Bytes::new())),
@@ -253,7 +255,7 @@ impl Store {
                 },
             }
         };
-        let bytes = self.0.reads.persist((range.end - range.start) as usize, request).await;
+        let bytes = self.0.reads.persist_as(urgency, (range.end - range.start) as usize, request).await;
         bytes.ok_or_else(|| StoreError::Missing(self.stored_name(name)))
     }
 
@@ -295,7 +297,7 @@ impl Store {
     async fn read_verified(&self, key: ObjectKey) -> Result<Bytes, StoreError> {
         let (name, path) = (key.to_string(), Path::from(self.stored_name(key)));
         let size = self.size_of(&path).await.ok_or_else(|| StoreError::Missing(path.to_string()))?;
-        let bytes = self.read_range(&name, 0..size).await?;
+        let bytes = self.read_range(&name, 0..size, self.1).await?;
         match bytes.split_last_chunk() {
             Some((contents, stored)) if *stored == trailer(key, [&bytes.slice_ref(contents)]) => Ok(bytes),
             _ => Err(StoreError::Damaged { path: path.to_string(), reason: "its checksum is wrong" }),
@@ -303,18 +305,25 @@ impl Store {
     }
 
     /// Calls `visit` for each of this cluster's objects of one kind, in no particular order, and after a failure perhaps again.
-    pub async fn scan_objects(&self, kind: Kind, mut visit: impl FnMut(ObjectKey)) {
+    /// It may pass over those that were born in the `skipped` ranges, which must ascend. A bucket then spends no requests on them.
+    pub async fn scan_objects(&self, kind: Kind, skipped: &[Range<Epoch>], mut visit: impl FnMut(ObjectKey)) {
         let parse = |name: &str| {
             let (born, nonce) = name.split_once('-')?;
             Some(ObjectKey { kind, born: Epoch(born.parse().ok()?), nonce: u64::from_str_radix(nonce, 16).ok()? })
         };
-        self.scan(kind.folder(), |stored| self.own_name(stored).and_then(parse).into_iter().for_each(&mut visit)).await;
+        let leap = |stored: &str| {
+            let born = self.own_name(stored).and_then(parse)?.born;
+            let range = skipped.get(skipped.partition_point(|range| range.end <= born))?;
+            range.contains(&born).then(|| format!("{:016}", range.end.0))
+        };
+        let visit = |stored: &str| self.own_name(stored).and_then(parse).into_iter().for_each(&mut visit);
+        self.scan_after(kind.folder(), None, leap, visit).await;
     }
 
     /// The keys of all of this cluster's objects of one kind.
     pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
         let mut keys = BTreeSet::new();
-        self.scan_objects(kind, |key| _ = keys.insert(key)).await;
+        self.scan_objects(kind, &[], |key| _ = keys.insert(key)).await;
         keys.into_iter().collect()
     }
 }

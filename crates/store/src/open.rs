@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_protocol::version::{self, FORMAT, Format, OLDEST_IMPORTED, Unreadable};
 use futures::{FutureExt, TryStreamExt};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
 use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::list::PaginatedListStore;
@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use crate::directory::{Directory, Required};
 use crate::identity::{IDENTITY, split_stored_name};
+use crate::keys::renewing;
 use crate::listing::Pages;
 use crate::{Identity, Place, Store, StoreError};
 
@@ -123,7 +124,7 @@ fn bucket(location: &str) -> Option<Opened> {
             let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
                 .iter()
                 .find_map(|key| builder.get_config_value(key));
-            under_prefix(builder.build(), prefix, Place::of_bucket(path, endpoint))
+            under_prefix(connect_to_s3(builder), prefix, Place::of_bucket(path, endpoint))
         }
         "az" => {
             let builder = MicrosoftAzureBuilder::from_env().with_container_name(name).with_retry(retry);
@@ -131,16 +132,18 @@ fn bucket(location: &str) -> Option<Opened> {
             let account = [AzureConfigKey::Endpoint, AzureConfigKey::AccountName]
                 .iter()
                 .find_map(|key| builder.get_config_value(key));
-            under_prefix(
-                builder.with_config(AzureConfigKey::Client(limit), never).build(),
-                prefix,
-                Place::of_bucket(location, account),
-            )
+            let builder = builder.with_config(AzureConfigKey::Client(limit), never);
+            let bucket =
+                builder.clone().build().and_then(|it| builder.with_credentials(renewing(it.credentials())).build());
+            under_prefix(bucket, prefix, Place::of_bucket(location, account))
         }
         "gs" => {
             let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(name).with_retry(retry);
             let place = Place::of_bucket(location, builder.get_config_value(&GoogleConfigKey::BaseUrl));
-            under_prefix(builder.with_config(GoogleConfigKey::Client(limit), never).build(), prefix, place)
+            let builder = builder.with_config(GoogleConfigKey::Client(limit), never);
+            let bucket =
+                builder.clone().build().and_then(|it| builder.with_credentials(renewing(it.credentials())).build());
+            under_prefix(bucket, prefix, place)
         }
         _ => Err("only s3://, az:// and gs:// are known".to_owned()),
     })
@@ -164,6 +167,12 @@ pub fn bucket_from_environment(name: &str) -> AmazonS3Builder {
         .any(|name| std::env::var(name).is_ok_and(|endpoint| endpoint.starts_with("http://")));
     let builder = AmazonS3Builder::from_env().with_bucket_name(name);
     if plain { builder.with_allow_http(true) } else { builder }
+}
+
+/// Builds a client that renews its temporary keys in the background.
+pub fn connect_to_s3(builder: AmazonS3Builder) -> object_store::Result<AmazonS3> {
+    let keys = renewing(builder.clone().build()?.credentials());
+    builder.with_credentials(keys).build()
 }
 
 fn directory(location: &str) -> Opened {

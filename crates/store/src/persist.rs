@@ -37,9 +37,21 @@ const BYTES_PER_SECOND_SLOWEST: f64 = 10e3;
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(5);
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
+/// The fractions of its multiples are spread evenly, so they serve as jitter that a simulation can repeat.
+const GOLDEN_RATIO: f64 = 1.618_034;
 /// The longest [`Lane::pace`], which is reached when half of the requests are throttled. It ends this long after the last.
 const PACE_MAX: Duration = Duration::from_millis(500);
 const PACED_FOR: Duration = Duration::from_secs(4);
+
+/// While requests are paced, those that can wait go one after another, with this share of the pace between two.
+const PATIENT_GAP_SHARE: f64 = 0.5;
+
+/// Whether anybody waits for a request.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Urgency {
+    Urgent,
+    Patient,
+}
 
 /// The retry policy and the statistics for one kind of request, reads or writes, whose latencies are similar.
 pub(crate) struct Lane {
@@ -50,6 +62,7 @@ pub(crate) struct Lane {
 #[derive(Default)]
 struct Record {
     requests: u64,
+    failed_attempts: u64,
     /// The requests in flight, oldest first. A request holds its own entry, so some of these have ended.
     open: Vec<Weak<Open>>,
     /// A moving average of the latency of successful attempts, less the extra time for their size.
@@ -61,6 +74,8 @@ struct Record {
     throttled_share: f64,
     /// When the last of those was, and the pace that it left.
     throttled: Option<(Instant, Duration)>,
+    /// When the last attempt of a patient request began.
+    patient_turn: Option<Instant>,
     succeeded: Option<Instant>,
     /// The lowest recent latency, as in `typical`, and when that was.
     quickest: Option<(Duration, Instant)>,
@@ -76,7 +91,7 @@ struct Open {
 }
 
 /// Whether the store has answered that it gets too many requests. Its client tells the status only in this text.
-fn is_throttling(error: &str) -> bool {
+pub(crate) fn is_throttling(error: &str) -> bool {
     ["status code: 503", "status code: 429"].iter().any(|status| error.contains(status))
 }
 
@@ -93,6 +108,12 @@ impl Record {
         self.quickest.get_or_insert((latency, now));
         self.credit_whole = self.credit_whole.filter(|it| *it > now).map(|it| it - HEDGE_COST / SUCCESSES_PER_HEDGE);
         self.note_answer(false);
+    }
+
+    /// Returns how many attempts have failed so far.
+    fn count_failure(&mut self) -> u64 {
+        self.failed_attempts += 1;
+        self.failed_attempts
     }
 
     /// Whether a request may be hedged now. If so, that is paid for.
@@ -198,6 +219,33 @@ impl Lane {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        self.persist_as(Urgency::Urgent, bytes, request).await
+    }
+
+    /// Waits until a patient request may be attempted.
+    async fn take_turn(&self) {
+        loop {
+            let turn = {
+                let mut record = self.record();
+                let turn = record.patient_turn.map(|last| last + record.pace().mul_f64(PATIENT_GAP_SHARE));
+                let Some(turn) = turn.filter(|turn| *turn > Instant::now()) else {
+                    return record.patient_turn = Some(Instant::now());
+                };
+                turn
+            };
+            sleep_until(turn).await;
+        }
+    }
+
+    /// As [`Lane::persist`]. A patient request is hedged only while no request is throttled.
+    pub async fn persist_as<T, F>(&self, urgency: Urgency, bytes: usize, request: impl Fn() -> F) -> T
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let is_patient = urgency == Urgency::Patient;
+        if is_patient {
+            self.take_turn().await;
+        }
         let allowance = allowance(bytes);
         let (mut limit, limit_max) = (
             ATTEMPT_TIMEOUT + 4 * allowance,
@@ -239,13 +287,19 @@ impl Lane {
                     if self.record().trouble.replace(format!("the store is failing: {error}")).is_none() {
                         tracing::warn!(error, "a store request failed; retrying");
                     }
-                    (next, has_failed) = (Instant::now() + backoff, true);
+                    // Requests that were refused together must not come back together.
+                    let jitter = 1.0 - (self.record().count_failure() as f64 * GOLDEN_RATIO).fract() / 2.0;
+                    (next, has_failed) = (Instant::now() + backoff.mul_f64(jitter), true);
                     backoff = (backoff * 2).min(BACKOFF_MAX);
                 }
                 () = sleep_until(next), if room => {
-                    if !std::mem::take(&mut has_failed) && !self.record().grant_hedge() {
+                    let must_yield = is_patient && !self.pace().is_zero();
+                    if !std::mem::take(&mut has_failed) && (must_yield || !self.record().grant_hedge()) {
                         next = Instant::now() + HEDGE_COST;
                         continue;
+                    }
+                    if must_yield {
+                        self.take_turn().await;
                     }
                     attempts.push(attempt(limit));
                     patience = (patience * 2).min(ATTEMPT_TIMEOUT);
@@ -300,6 +354,33 @@ mod tests {
         assert_eq!(lane.silence(), second);
         lane.persist(0, || async { Ok(()) }).await;
         assert!(lane.silence().is_zero());
+    }
+
+    /// The store allows 50 reads a second. Results need 10, and a merge asks for 750 at once.
+    #[tokio::test(start_paused = true)]
+    async fn read_quota_stalls_results() {
+        let (lane, quota) = (Lane::new(true), Mutex::new(Instant::now()));
+        let request = || async {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            let mut used_until = quota.lock().unwrap();
+            if *used_until > Instant::now() + Duration::from_secs(1) {
+                return Err(object_store::Error::Generic { store: "test", source: "status code: 503".into() });
+            }
+            *used_until = (*used_until).max(Instant::now()) + Duration::from_millis(20);
+            Ok(())
+        };
+        let merge =
+            futures::stream::iter(0..750).for_each_concurrent(64, |_| lane.persist_as(Urgency::Patient, 0, request));
+        let results = async {
+            loop {
+                timeout(Duration::from_millis(500), lane.persist(0, request)).await.expect("results do not wait long");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            merged = timeout(Duration::from_secs(120), merge) => merged.expect("the merge ends"),
+            () = results => {}
+        }
     }
 
     /// How many attempts 64 requests at once take, and how long, if the first attempts and the later ones take so many seconds.

@@ -10,10 +10,11 @@
 //! A table may retain more segments than a coordinator can hold the names of. So a listing is only counted, by the
 //! *window* of epochs in which each segment was born, and a bounded number of names is compared with the history's
 //! pages. A window whose segments were all needed is *settled*: its names are passed over until their count changes,
-//! or what its pages retain.
+//! or what its pages retain. Only a few settled windows are counted again in each round, and the others are not even listed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
 
 use freshet_protocol::author::{self, Author};
 use freshet_protocol::index::Index;
@@ -31,6 +32,8 @@ const READS_MAX: usize = 16;
 const CANDIDATES_MAX: usize = 200_000;
 /// Objects deleted after one check that the store is still the cluster's.
 const DELETIONS_MAX: usize = 5000;
+/// A round counts about so many settled segments again, which takes twenty requests. That finds uploads which landed late.
+const RECOUNTED_MAX: u64 = 20_000;
 const WINDOW_EPOCHS: u64 = 64;
 
 pub struct Collector {
@@ -38,6 +41,8 @@ pub struct Collector {
     orphan_epochs: u64,
     pub(super) candidates_max: usize,
     settled: BTreeMap<u64, Settled>,
+    /// The window with which the next round begins to count settled ones again.
+    next_recounted: u64,
     /// The oldest segment that the last round judged, if it left older ones for later.
     cursor: Option<ObjectKey>,
     /// Found in the last round, by a ledger that ended at `judged_at`, with that generation.
@@ -101,6 +106,22 @@ fn retention_digests(ledger: &Ledger, windows: impl Iterator<Item = u64>) -> BTr
     digests
 }
 
+/// The births that this round need not list: those of all settled windows but about [`RECOUNTED_MAX`] segments from `next` on,
+/// which it advances.
+fn skipped_births(settled: &BTreeMap<u64, Settled>, next: &mut u64) -> Vec<Range<Epoch>> {
+    let (mut recounted, mut skipped) = (0, BTreeSet::new());
+    for (&window, it) in settled.range(*next..).chain(settled.range(..*next)) {
+        if recounted < RECOUNTED_MAX {
+            (recounted, *next) = (recounted + it.segments, window + 1);
+        } else {
+            skipped.insert(window);
+        }
+    }
+    let births =
+        |windows: &[u64]| Epoch(windows[0] * WINDOW_EPOCHS)..Epoch((windows[windows.len() - 1] + 1) * WINDOW_EPOCHS);
+    Vec::from_iter(skipped).chunk_by(|a, b| a + 1 == *b).map(births).collect()
+}
+
 impl Collector {
     pub fn new(log: Log, orphan_epochs: u64) -> Collector {
         let (settled, cursor, garbage, judged_at, leases, spared, has_finished, has_seen_young) = Default::default();
@@ -110,6 +131,7 @@ impl Collector {
             orphan_epochs,
             candidates_max,
             settled,
+            next_recounted: 0,
             cursor,
             garbage,
             judged_at,
@@ -179,7 +201,15 @@ impl Collector {
         let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);
         // The windows with an object that this round does not compare with the pages, or that is garbage.
         let mut unsettled = BTreeSet::new();
+        let skipped =
+            if kind == Kind::Segment { skipped_births(&self.settled, &mut self.next_recounted) } else { Vec::new() };
+        let is_skipped = |born: Epoch| {
+            skipped.get(skipped.partition_point(|it| it.end <= born)).is_some_and(|it| it.contains(&born))
+        };
         let sort = |key: ObjectKey| {
+            if is_skipped(key.born) {
+                return;
+            }
             let window = window_of(key.born);
             *counts.entry(window).or_default() += 1;
             if live.objects.contains(&key) || is_pinned(key) {
@@ -196,7 +226,7 @@ impl Collector {
                 }
             }
         };
-        self.log.store.scan_objects(kind, sort).await;
+        self.log.store.scan_objects(kind, &skipped, sort).await;
         let mut candidates: BTreeSet<_> = halves.into_iter().flatten().collect();
         if kind == Kind::Segment {
             self.cursor = cuts[1].or(cuts[0]);
@@ -211,7 +241,9 @@ impl Collector {
             unsettled.extend(candidates.iter().map(|key| window_of(key.born)));
 
             // A count changes if an upload lands late. The next round then looks at that window's names.
-            let changed = self.settled.extract_if(.., |window, it| counts.get(window) != Some(&it.segments));
+            let changed = self.settled.extract_if(.., |window, it| {
+                !is_skipped(Epoch(window * WINDOW_EPOCHS)) && counts.get(window) != Some(&it.segments)
+            });
             unsettled.extend(changed.map(|(window, _)| window));
             let digests = retention_digests(ledger, counts.keys().copied().filter(|it| !unsettled.contains(it)));
             let settle = |(window, digest): (u64, Option<u64>)| {
@@ -321,5 +353,21 @@ impl Collector {
         );
         live.extend(ledger.pages.iter().map(|page| page.extent.object));
         Ok(Live { objects: live, pending })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_settled_window_is_counted_again_in_its_turn() {
+        let window = |number| (number, Settled { segments: RECOUNTED_MAX / 2, digest: 0 });
+        let (settled, mut next) = ([0, 1, 2, 3, 7].map(window).into(), 0);
+        let mut skipped = || {
+            let births = skipped_births(&settled, &mut next);
+            Vec::from_iter(births.iter().map(|births| (window_of(births.start), window_of(births.end))))
+        };
+        assert_eq!([skipped(), skipped(), skipped()], [vec![(2, 4), (7, 8)], vec![(0, 2), (7, 8)], vec![(1, 4)]]);
     }
 }

@@ -153,7 +153,8 @@ fn find_files(root: &Path, path: &Path, files: &mut Vec<File>) -> Result<()> {
 
 async fn find_objects(location: &str, files: &mut Vec<File>) -> Result<()> {
     let (bucket_name, key) = location.split_once('/').unwrap_or((location, ""));
-    let bucket: Arc<dyn ObjectStore> = Arc::new(freshet_store::bucket_from_environment(bucket_name).build()?);
+    let bucket: Arc<dyn ObjectStore> =
+        Arc::new(freshet_store::connect_to_s3(freshet_store::bucket_from_environment(bucket_name))?);
     let key = object_store::path::Path::parse(key)?;
     let listed: Vec<ObjectMeta> = bucket.list(Some(&key)).try_collect().await?;
     check_surroundings(lakes::around_key(&*bucket, &key).await, location, !listed.is_empty())?;

@@ -57,9 +57,8 @@ fn folder(ParquetSink { bucket, prefix }: &ParquetSink) -> Result<Box<dyn Object
     let once = RetryConfig { max_retries: 0, ..RetryConfig::default() };
     // The library's own time limit does not grow with a request's size.
     let time_limit = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
-    let bucket =
-        freshet_store::bucket_from_environment(bucket).with_retry(once).with_config(time_limit, "1day").build()?;
-    Ok(Box::new(PrefixStore::new(bucket, Path::parse(prefix)?)))
+    let builder = freshet_store::bucket_from_environment(bucket).with_retry(once).with_config(time_limit, "1day");
+    Ok(Box::new(PrefixStore::new(freshet_store::connect_to_s3(builder)?, Path::parse(prefix)?)))
 }
 
 pub async fn check(target: &Target<'_>, to: &ParquetSink) -> Result<()> {
