@@ -256,7 +256,7 @@ impl Worker {
     }
 
     fn save(&mut self) -> Option<Task> {
-        let links_max = self.config.chain_links_max;
+        let (links_max, threads) = (self.config.chain_links_max, self.config.threads);
         let member = self.sound_member().filter(|member| member.pipeline.has_reached(member.save_ordered))?;
         let (order, upto) = (member.save_pending.take()?, member.save_ordered);
         member.saving = None;
@@ -266,7 +266,7 @@ impl Worker {
             late_rows: member.pipeline.late_rows(upto),
             chain_links_max: order.compact.then_some(links_max),
             is_moving: order.is_moving,
-            other_members: member.assignment.topology.hub_of.len() - 1,
+            other_threads: (member.assignment.topology.hub_of.len() - 1) * usize::from(threads),
             merged: member.merging.as_ref().map(|merging| merging.changes.clone()).unwrap_or_default(),
             pending: Some(member.merging.as_ref().and_then(Merging::pending).unwrap_or(member.keys.pending())),
             chains: self.holdings.owned_chains(),
@@ -276,6 +276,7 @@ impl Worker {
             room: self.room(),
             arrangement: self.arrangement.clone(),
             sweep: self.holdings.sweep,
+            has_copies: self.copies.are_kept(),
             frees_room: false,
         };
         let span = tracing::info_span!("checkpoint", epoch = %save.upto);

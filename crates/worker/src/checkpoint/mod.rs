@@ -91,8 +91,10 @@ pub struct Save {
     pub arrangement: Arrangement,
     /// As [`freshet_protocol::control::SaveOrder::is_moving`].
     pub is_moving: bool,
-    /// They would share this worker's vnodes if it were lost.
-    pub other_members: usize,
+    /// About how many would share this worker's vnodes if it were lost.
+    pub other_threads: usize,
+    /// Whether the members keep copies of each other's vnodes.
+    pub has_copies: bool,
     pub sweep: Sweep,
     /// Whether it is a step of a sweep, or leads to one. The store keeps some room for those alone.
     pub frees_room: bool,

@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use super::{Save, distinct_links};
 
 /// What a chain may hold beyond its vnode, for each byte of that. More makes loads slower, and less makes more rewrites.
-/// Within these limits it is as much as lets each successor load [`SUCCESSOR_BYTES`] of a lost worker's chains.
+/// Within these limits it is as much as lets each successor's thread load [`SUCCESSOR_BYTES`] of a lost worker's chains.
+/// Successors that keep copies have loaded the rest beforehand, so with them it is the most.
 const WASTE_MAX: RangeInclusive<f64> = 1.25..=3.0;
 /// Unpacked. It takes one thread about a third of a second.
 const SUCCESSOR_BYTES: f64 = 48e6;
@@ -88,7 +89,8 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
 fn overdue(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
     let (mut overdue, mut overdue_bytes, mut is_urgent) = (Vec::new(), 0u64, false);
     let state_bytes: u64 = save.chains.keys().map(|vnode| size(*vnode)).sum();
-    let affordable = SUCCESSOR_BYTES * save.other_members.min(save.chains.len()) as f64 / state_bytes.max(1) as f64;
+    let affordable = SUCCESSOR_BYTES * save.other_threads.min(save.chains.len()) as f64 / state_bytes.max(1) as f64;
+    let affordable = if save.has_copies { f64::INFINITY } else { affordable };
     let waste_max = (affordable - 1.0).clamp(*WASTE_MAX.start(), *WASTE_MAX.end());
     let are_links_sparse = save.changed_bytes < BYTES_MIN && has_sparse_links(save);
     let slack_bytes = if are_links_sparse { SPARSE_SLACK_BYTES } else { SLACK_BYTES };
@@ -165,7 +167,7 @@ mod tests {
     #[test]
     fn more_successors_can_load_more_waste() {
         let rewritten =
-            |other_members| due(&Save { other_members, ..save_of(100, 3 * MIB, 100 * MIB) }, 64, |_| MIB).len();
+            |other_threads| due(&Save { other_threads, ..save_of(100, 3 * MIB, 100 * MIB) }, 64, |_| MIB).len();
         assert_eq!([1, 20].map(rewritten), [100, 0]);
     }
 
