@@ -112,6 +112,7 @@ impl Page {
         each("worker_busy_ratio", "The share of its time that it lately computed.", |worker| worker.busy.into());
         each("worker_state_bytes", "The size of its state, wherever that is.", |worker| worker.state_bytes as f64);
         each("worker_resident_bytes", "The part of its state that is in memory.", |it| it.resident_bytes as f64);
+        each("worker_copy_bytes", "The memory of its copies of others' state.", |worker| worker.copy_bytes as f64);
         each("worker_disk_bytes", "What it keeps on its local disk.", |worker| worker.disk_bytes as f64);
         each("worker_stored_bytes", "What its last checkpoint takes in the store.", |it| it.stored_bytes as f64);
     }

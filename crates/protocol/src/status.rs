@@ -255,6 +255,8 @@ pub struct WorkerStatus {
     pub state_bytes: u64,
     /// The part that is in memory.
     pub resident_bytes: u64,
+    /// The memory of its copies of other workers' state, which those two leave out.
+    pub copy_bytes: u64,
     /// What it keeps on its local disk, with the mirrors of other workers' state.
     pub disk_bytes: u64,
     /// Whether its memory is not full, and its disk could hold its own state twice. A replan begins only then.

@@ -33,6 +33,9 @@ const SHRINKING_PERCENT: u64 = 70;
 /// A member loads this many bytes of new copies for each thread and [`ROUND`], which takes a sixth of its time.
 const NEW_BYTES_PER_THREAD: u64 = 24 << 20;
 const ROUND: Duration = Duration::from_secs(1);
+/// That falls to one part in so many as it gets from the first of these shares of busy time to the second.
+const BUSY_PARTS: f32 = 8.0;
+const BUSY: [f32; 2] = [0.6, 0.8];
 
 /// An [`Inheritance`] whose chains have been read.
 #[derive(Default)]
@@ -62,6 +65,8 @@ pub struct Copies {
     stocking: Option<BoxFuture<'static, Result<(), StoreError>>>,
     /// Whether their memory has been measured since the last round that freed some.
     pub is_metered: bool,
+    /// The share of the last second or two for which the engine was busy.
+    busy: f32,
     /// Whether the heritage is waiting for a round.
     is_new: bool,
 }
@@ -150,6 +155,11 @@ impl Copies {
         outcome.inspect_err(|error| tracing::debug!(%error, "a copy stays behind")).ok()
     }
 
+    /// At each heartbeat.
+    pub fn note_busy(&mut self, busy: f32) {
+        self.busy += (busy - self.busy) / 8.0;
+    }
+
     pub fn order(&mut self, inheritance: Inheritance) {
         self.ordered = Some(inheritance);
     }
@@ -166,7 +176,7 @@ impl Copies {
 
     /// A generation begins. What is loaded or packed stays until its first order.
     pub fn restart(&mut self, holdings: &Holdings) {
-        *self = Copies { loaded: holdings.preloads().collect(), ..Copies::default() };
+        *self = Copies { loaded: holdings.preloads().collect(), busy: 1.0, ..Copies::default() };
     }
 
     /// Makes way for the worker's own loader.
@@ -207,9 +217,11 @@ impl Worker {
             return;
         }
         let threads = u64::from(config.threads);
+        let spare = ((BUSY[1] - copies.busy) / (BUSY[1] - BUSY[0])).clamp(BUSY_PARTS.recip(), 1.0);
+        let new_bytes = (NEW_BYTES_PER_THREAD * threads) as f32 * if member.is_some() { spare } else { 1.0 };
         let mut room = Room {
             memory: (share(GROWING_PERCENT) - used).max(if must_shrink { i64::MIN } else { 0 }),
-            new_bytes: if may_grow { NEW_BYTES_PER_THREAD * threads } else { 0 },
+            new_bytes: if may_grow { new_bytes as u64 } else { 0 },
             packed_bytes: config.packed_bytes_per_thread * threads,
         };
         let Copies { heritage, loaded, hosted, .. } = copies;

@@ -452,6 +452,7 @@ impl Worker {
         self.compute.note_waiting(!is_idle && pace.busy < WAITING_BUSY);
         self.housekeeping.at_heartbeat(now, is_at_ease, is_idle, &mut self.chores);
         self.note_cache();
+        self.copies.note_busy(pace.busy);
         // Input that is read ahead queues behind the member's own vnodes, and nothing waits for it until they have come.
         let stuck = self
             .member

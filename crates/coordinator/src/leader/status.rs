@@ -226,6 +226,7 @@ fn by_process(mut seats: Vec<WorkerStatus>) -> Vec<WorkerStatus> {
             sum.busy = (sum.busy + seat.busy).min(1.0);
             sum.state_bytes += seat.state_bytes;
             sum.resident_bytes += seat.resident_bytes;
+            sum.copy_bytes += seat.copy_bytes;
             sum.stored_bytes += seat.stored_bytes;
             sum.has_spare_room &= seat.has_spare_room;
         }
@@ -266,6 +267,7 @@ impl Crew {
                 busy: if state == WorkerState::Down { 0.0 } else { known.busy },
                 state_bytes: known.vitals.state_bytes,
                 resident_bytes: known.vitals.resident_bytes,
+                copy_bytes: known.vitals.copy_bytes,
                 disk_bytes: known.vitals.disk_bytes,
                 has_spare_room: !known.is_short_of_memory() && !known.vitals.is_cache_half_full,
                 stored_bytes: known.vitals.stored_bytes,
@@ -283,6 +285,7 @@ impl Crew {
             busy: 0.0,
             state_bytes: 0,
             resident_bytes: 0,
+            copy_bytes: 0,
             disk_bytes: 0,
             has_spare_room: false,
             stored_bytes: 0,

@@ -471,6 +471,7 @@ mod tests {
                 busy: 0.0,
                 state_bytes: 0,
                 resident_bytes: 0,
+                copy_bytes: 0,
                 disk_bytes: 0,
                 has_spare_room: false,
                 stored_bytes: 0,
