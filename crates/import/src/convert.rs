@@ -36,6 +36,7 @@ pub fn catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
 pub fn reshape_catalog(old: &old::catalog::Catalog) -> Result<Catalog> {
     let mut tree = Tree::of(old);
     tree.edit("KafkaSource", |source| source.add("trusted", 0u32))?;
+    tree.edit("Constraints", |constraints| constraints.add("identities", EMPTY_MAP))?;
     tree.edit("Table", |table| table.add("replaces_rows", false))?;
     tree.edit("Table", |table| table.add("version_column", None::<usize>))?;
     tree.edit("Definition", |definition| definition.add("calls", Vec::<u32>::new()))?;

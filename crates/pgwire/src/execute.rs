@@ -56,7 +56,7 @@ pub fn is_binary(formats: &[i16], at: usize) -> bool {
 }
 
 pub fn gives_rows(statement: &Statement) -> bool {
-    ["SELECT", "SHOW", "EXPLAIN", "SUBSCRIBE", "FETCH"].contains(&statement.tag())
+    ["SELECT", "SHOW", "EXPLAIN", "SUBSCRIBE", "FETCH"].contains(&statement.tag()) || statement.has_returning()
 }
 
 impl Portal {
@@ -105,18 +105,23 @@ impl Portal {
         if let State::Open(cursor) = &self.state { cursor.columns.clone() } else { Vec::new() }
     }
 
-    /// Fails if the columns differ from those that the client was told of, as after a view is replaced. The client would
-    /// misread binary values, or file a value under another's name.
-    fn check_promise(&self, columns: &[Column]) -> Result<()> {
-        let is_same = |(told, real): (&Column, &Column)| {
-            told.name == real.name && values::oid_and_size(told.ty) == values::oid_and_size(real.ty)
-        };
-        match &self.promised {
-            Some(promised) if promised.len() != columns.len() || !promised.iter().zip(columns).all(is_same) => {
-                Err(refusal("0A000", RESULT_CHANGED).hint("Prepare the statement again.").into())
-            }
-            _ => Ok(()),
+    /// Whether it is a write that has yet to run, and will give rows.
+    pub fn has_returning(&self) -> bool {
+        self.statement().is_some_and(Statement::has_returning)
+    }
+}
+
+/// Fails if the columns differ from those that the client was told of, as after a view is replaced. The client would
+/// misread binary values, or file a value under another's name.
+fn check_promise(promised: Option<&[Column]>, columns: &[Column]) -> freshet_gateway::Result<()> {
+    let is_same = |(told, real): (&Column, &Column)| {
+        told.name == real.name && values::oid_and_size(told.ty) == values::oid_and_size(real.ty)
+    };
+    match promised {
+        Some(promised) if promised.len() != columns.len() || !promised.iter().zip(columns).all(is_same) => {
+            Err(refusal("0A000", RESULT_CHANGED).hint("Prepare the statement again."))
         }
+        _ => Ok(()),
     }
 }
 
@@ -147,8 +152,8 @@ impl Connection {
 
     /// Describes a portal's result. A query is started here, so that the columns are certain to be those of its rows.
     pub async fn describe_portal(&mut self, portal: &mut Portal) -> Result<()> {
-        self.begin(portal).await?;
         portal.promised = None;
+        self.begin(portal).await?;
         let columns = match &portal.state {
             State::Open(cursor) => cursor.columns.clone(),
             State::Bound(statement, _) if let Some(Directive::Fetch { cursor, .. }) = statement.directive() => {
@@ -157,6 +162,20 @@ impl Connection {
             }
             _ => return self.wire.send(NoData::new()).await,
         };
+        *portal.told.lock().unwrap() = Some(columns.clone());
+        self.send_columns(&columns, &portal.formats).await
+    }
+
+    /// Describes the result of a write with `RETURNING`, without running it.
+    pub async fn describe_write(&mut self, portal: &mut Portal) -> Result<()> {
+        let State::Bound(statement, parameters) = &portal.state else { unreachable!("it has yet to run") };
+        let declared = |parameter: &Parameter| match parameter {
+            Parameter::Typed(_, ty) | Parameter::Declared(_, ty, _) => Some(*ty),
+            Parameter::Unknown(_) | Parameter::Literal(_) => None,
+        };
+        let columns =
+            self.session.describe(statement.clone(), parameters.iter().map(declared).collect()).await?.columns;
+        portal.promised = Some(columns.clone());
         *portal.told.lock().unwrap() = Some(columns.clone());
         self.send_columns(&columns, &portal.formats).await
     }
@@ -187,7 +206,14 @@ impl Connection {
             && gives_rows(statement)
             && portal.tag != "FETCH"
         {
-            portal.state = State::Open(self.open(statement, parameters).await?);
+            // A driver runs the statement again after this error, so a write must not have been applied by then.
+            let promised = portal.promised.clone().filter(|_| statement.has_returning());
+            self.session.check_columns_by(
+                promised.map(|it| Box::new(move |real: &[Column]| check_promise(Some(&it), real)) as _),
+            );
+            let cursor = self.open(statement, parameters).await;
+            self.session.check_columns_by(None);
+            portal.state = State::Open(cursor?);
         }
         Ok(())
     }
@@ -208,7 +234,7 @@ impl Connection {
     /// Runs a portal. If it reaches the `limit` on rows it is suspended, and the next call continues it.
     pub async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> Result<()> {
         self.begin(portal).await?;
-        portal.check_promise(&self.columns_of(portal))?;
+        check_promise(portal.promised.as_deref(), &self.columns_of(portal))?;
         let tag = match std::mem::replace(&mut portal.state, State::Done) {
             State::Empty => return self.wire.send(EmptyQueryResponse::new()).await,
             State::Done => return Err(refusal("55000", "the portal has already been run").into()),

@@ -153,7 +153,12 @@ impl Connection {
         if describe.target_type != TARGET_TYPE_BYTE_STATEMENT {
             let mut portal = self.take_portal(&name)?;
             self.session.expect_more(!self.wire.is_last_execute_next());
-            self.describe_portal(&mut portal).await?;
+            // A write may run early only if its client has asked for that too.
+            let runs_next = matches!(self.wire.next_request(), Some((b'E', body)) if body.split(|it| *it == 0).next() == Some(name.as_bytes()));
+            match portal.has_returning() && !runs_next {
+                true => self.describe_write(&mut portal).await?,
+                false => self.describe_portal(&mut portal).await?,
+            }
             self.portals.insert(name, portal);
             return Ok(());
         }
@@ -173,7 +178,9 @@ impl Connection {
             let is_last = self.wire.is_sync_next(portal.changes_something() && !portal.is_copy()).await?;
             self.session.expect_more(!is_last);
         }
-        let is_pipelined = portal.is_insert() && matches!(self.wire.next_without_flush(), Some((b'P' | b'B', _)));
+        let is_pipelined = portal.is_insert()
+            && !portal.has_returning()
+            && matches!(self.wire.next_without_flush(), Some((b'P' | b'B', _)));
         self.session.put_off_lookup(is_pipelined.then(|| self.wire.position()));
         let outcome = self.run_portal(&mut portal, u64::try_from(execute.max_rows).ok().filter(|rows| *rows > 0)).await;
         self.session.put_off_lookup(None);
@@ -189,7 +196,9 @@ impl Connection {
         // PostgreSQL would have skipped these after an error, so they must leave nothing behind that has a name.
         let continues = match self.wire.next_without_flush() {
             Some((b'P' | b'B', [0, ..])) => true,
-            Some((b'D', [b'P', 0]) | (b'E', [0, ..])) => self.portals.get("").is_some_and(Portal::is_insert),
+            Some((b'D', [b'P', 0]) | (b'E', [0, ..])) => {
+                self.portals.get("").is_some_and(|it| it.is_insert() && !it.has_returning())
+            }
             _ => false,
         };
         match &outcome {

@@ -143,11 +143,15 @@ impl Wire {
         matches!(self.inbound[..], [b'E', a, b, c, d, ..] if self.is_sync_at(1 + u32::from_be_bytes([a, b, c, d]) as usize))
     }
 
-    /// The next request's type and body, if all of it has arrived and replies can still be held back.
-    pub fn next_without_flush(&self) -> Option<(u8, &[u8])> {
+    /// The next request's type and body, if all of it has arrived.
+    pub fn next_request(&self) -> Option<(u8, &[u8])> {
         let &[kind, a, b, c, d, ..] = &self.inbound[..] else { return None };
-        let body = self.inbound.get(5..1 + u32::from_be_bytes([a, b, c, d]) as usize)?;
-        (self.outbound.len() < PIECE_BYTES / 2).then_some((kind, body))
+        Some((kind, self.inbound.get(5..1 + u32::from_be_bytes([a, b, c, d]) as usize)?))
+    }
+
+    /// The same, if replies can still be held back.
+    pub fn next_without_flush(&self) -> Option<(u8, &[u8])> {
+        self.next_request().filter(|_| self.outbound.len() < PIECE_BYTES / 2)
     }
 
     /// Where the next reply begins, among all bytes for this client.

@@ -18,6 +18,25 @@ pub struct Constraints {
     pub checks: BTreeMap<String, Formula>,
     /// The SQL of the constraints that are `NOT ENFORCED`, by their names. Nothing relies on them.
     pub unenforced: BTreeMap<String, String>,
+    /// The `serial` and identity columns, by their positions. They have no default and are `NOT NULL`.
+    pub identities: BTreeMap<usize, Identity>,
+}
+
+/// How a column gets a number in each row for which a statement gives none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The name under which the log counts the numbers that have been taken. A restart has a new one.
+    pub counter: String,
+    /// The first number of this counter.
+    pub first: i64,
+    /// What a restart begins with, unless it names a number.
+    pub start: i64,
+    /// It is positive.
+    pub step: i64,
+    /// The greatest number, if that is less than the column's type holds.
+    pub max: Option<i64>,
+    /// Whether an `INSERT` or an `UPDATE` is refused if it gives a value.
+    pub is_always: bool,
 }
 
 /// An expression, both as SQL and bound.

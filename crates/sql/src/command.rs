@@ -1,6 +1,6 @@
 //! What a statement asks for, once its names and types are known.
 
-use freshet_plan::{Column, Declared, Element, Plan, SortKey, Type, Value};
+use freshet_plan::{Column, Declared, Element, Expr, Op, Plan, SortKey, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, Timestamp, ViewId};
 
@@ -33,7 +33,8 @@ pub struct Select {
 pub struct Write {
     pub table: TableId,
     pub operation: Operation,
-    /// Yields all of the table's columns, in their types, followed by any that only `repeated_keys` needs. The caller
+    /// Yields all of the table's columns, in their types, followed by any that only `repeated_keys`, `order` or `returning` needs.
+    /// The caller
     /// must still compute generated columns, and test `NOT NULL` and checks.
     pub plan: Plan,
     pub repeated_keys: RepeatedKeys,
@@ -51,6 +52,44 @@ pub struct Write {
     pub partly_stamped: Vec<usize>,
     /// What the defaults read as `now()`.
     pub now: Timestamp,
+    /// The identity columns in which the caller must put a new number in place of each NULL.
+    pub numbered: Vec<usize>,
+    /// The order in which the rows get those numbers, and are returned. Every key is one of the plan's columns.
+    pub order: Vec<SortKey>,
+    pub returning: Option<Returning>,
+    /// Whether it is a `SELECT .. FOR UPDATE`, which writes its rows as they are. Its transaction must not commit if another
+    /// has written one of them meanwhile, even without changing it.
+    pub is_lock: bool,
+}
+
+impl Write {
+    /// One that inserts or replaces whole rows, which the caller has. Its plan has none.
+    pub fn of_given_rows(table: TableId, types: Vec<Type>) -> Write {
+        Write {
+            table,
+            operation: Operation::Insert,
+            plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types },
+            repeated_keys: RepeatedKeys::LastWins,
+            is_plain_insert: false,
+            omitted: Vec::new(),
+            random: Vec::new(),
+            stamped: Vec::new(),
+            partly_stamped: Vec::new(),
+            now: Timestamp::default(),
+            numbered: Vec::new(),
+            order: Vec::new(),
+            returning: None,
+            is_lock: false,
+        }
+    }
+}
+
+/// What a write gives its client for each of its rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Returning {
+    pub columns: Vec<Column>,
+    /// Over the columns of the write's plan, once the caller has completed them.
+    pub values: Vec<Expr>,
 }
 
 /// What becomes of two rows of one statement that have the same key.

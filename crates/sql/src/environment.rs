@@ -79,6 +79,7 @@ impl Environment<'_> {
         let (command, parameters, _) = self.plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
         let columns = match command {
             Command::Select(select) => select.columns,
+            Command::Write(crate::Write { returning: Some(returning), .. }) => returning.columns,
             Command::Explain(_) => vec![Column { name: "QUERY PLAN".to_owned(), ty: Type::Text }],
             Command::ShowSinks => freshet_plan::Sinks::shown_columns(),
             _ => Vec::new(),

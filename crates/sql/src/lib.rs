@@ -27,6 +27,7 @@ use define::Definer;
 pub use define::infer::{ForeignTable, Question};
 pub use define::json_policies::{check_policy, with_json_as_text};
 pub use define::policy_indexes::PolicyIndexes;
+pub use define::rewrite::Rewrite;
 pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, swap, swap_request};
 pub use define::{BEING_RESUMED, plan_anew};
 pub use environment::{Environment, Evaluate};
@@ -51,6 +52,8 @@ pub struct Statement {
     control: Option<Control>,
     /// Whether the statement says `OR REPLACE`.
     replaces: bool,
+    /// Whether it is a write with `RETURNING`.
+    returns: bool,
     parameters: usize,
     time_zone: ZoneName,
     search_path: SearchPath,
@@ -125,27 +128,23 @@ impl Statement {
             && on_large_stack(|| matches!(syntax::parse_statement(&self.sql), Ok(syntax::Syntax::Resume(..))))
     }
 
-    /// Whether the statement is an `ALTER TABLE .. ADD PRIMARY KEY`.
-    pub fn adds_key(&self) -> bool {
-        self.name_to_key().is_some()
+    /// Whether the statement is a write that gives rows.
+    pub fn has_returning(&self) -> bool {
+        self.returns
     }
 
-    /// The append-only table to which the statement adds a primary key. Applying the statement leaves the table empty, so
-    /// the caller must read its rows before, and write them again in the same transaction.
-    pub fn table_to_key(&self, catalog: &Catalog) -> Option<freshet_protocol::TableId> {
-        let name = resolve_name(catalog, &self.search_path, &self.name_to_key()?).ok()?;
-        let Relation::Table(id) = catalog.find(catalog.whole_name(&name))? else { return None };
-        catalog.tables[&id].key.is_none().then_some(id)
-    }
-
-    fn name_to_key(&self) -> Option<String> {
-        let name = || match syntax::parse_statement(&self.sql).ok()? {
-            syntax::Syntax::Alter(alter) if matches!(alter.actions[..], [syntax::Action::AddKey(_)]) => {
-                Some(alter.name)
-            }
-            _ => None,
+    /// Whether the statement is an `ALTER TABLE` that may have a [`Rewrite`].
+    pub fn may_rewrite(&self) -> bool {
+        let may_rewrite = || {
+            matches!(syntax::parse_statement(&self.sql), Ok(syntax::Syntax::Alter(alter))
+                if alter.actions.iter().any(syntax::Action::may_rewrite))
         };
-        (self.tag == "ALTER TABLE").then(|| on_large_stack(name))?
+        self.tag == "ALTER TABLE" && on_large_stack(may_rewrite)
+    }
+
+    /// What the caller must do with a table's rows, in the transaction in which it applies the statement to this catalog.
+    pub fn rewrite(&self, catalog: &Catalog) -> Result<Option<Rewrite>> {
+        Definer::new(&mut catalog.clone()).rewrite_for(self)
     }
 
     /// Whether the statement is DDL that leaves all existing tables and views as they are.

@@ -98,6 +98,16 @@ fn table_elements(catalog: &Catalog, table: &Table) -> Vec<String> {
             format!("{} {}", quoted(&column.name), declared_type(catalog, column.ty, table.declared.get(&at)));
         text.extend(constraints.defaults.get(&at).map(|it| format!(" DEFAULT {}", it.sql)));
         text.extend(constraints.generated.get(&at).map(|it| format!(" GENERATED ALWAYS AS ({}) STORED", it.sql)));
+        text.extend(constraints.identities.get(&at).map(|it| {
+            let (when, max) =
+                (if it.is_always { "ALWAYS" } else { "BY DEFAULT" }, it.max.map(|max| format!(" MAXVALUE {max}")));
+            format!(
+                " GENERATED {when} AS IDENTITY (INCREMENT BY {}{} START WITH {})",
+                it.step,
+                max.unwrap_or_default(),
+                it.start
+            )
+        }));
         text.extend(table.required.contains(&at).then_some(" NOT NULL"));
         elements.push(text);
     }

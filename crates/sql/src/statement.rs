@@ -12,7 +12,7 @@ use crate::optimize::{optimize, optimize_query};
 use crate::rel::Context;
 use crate::rel::exprs::intern;
 use crate::syntax::{Syntax, name_parts, parse_query};
-use crate::{Command, Condition, Error, Explain, RepeatedKeys, Result, Select, Write};
+use crate::{Command, Condition, Error, Explain, RepeatedKeys, Result, Returning, Select, Write};
 
 pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let command = command(context, binder, syntax)?;
@@ -49,13 +49,15 @@ fn certain_set_configs(syntax: &Syntax) -> usize {
 
 fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
-    let write = |((table, rel, mut row), insertion), operation| {
-        let Insertion { is_plain_insert, order, omitted, random, stamped, partly_stamped } = insertion;
+    let write = |binder: &mut Binder, ((table, rel, mut row), insertion), operation| {
+        let Insertion { is_plain_insert, order, omitted, random, stamped, partly_stamped, numbered, shown_order } =
+            insertion;
         let repeated_keys = match (syntax, order) {
             (Syntax::Insert(insert), _) if updates_on_conflict(insert) => RepeatedKeys::Refused,
             (_, Some(order)) => RepeatedKeys::ByOrder(by_columns(order, &mut row)),
             (_, None) => RepeatedKeys::LastWins,
         };
+        let (order, returning) = (by_columns(shown_order, &mut row), binder.returning(syntax, table)?);
         let plan = optimize(context, rel, row)?.plan;
         let now = context.environment.map(|session| session.now).unwrap_or_default();
         Ok(Command::Write(Write {
@@ -69,6 +71,10 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             stamped,
             partly_stamped,
             now,
+            numbered,
+            order,
+            returning,
+            is_lock: false,
         }))
     };
     let explained = |query: Query| {
@@ -81,7 +87,7 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
             Ok(Command::Define)
         }
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
-        Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
+        Syntax::Alter(_) | Syntax::Truncate(..) => Ok(Command::Define),
         Syntax::Policy(_)
         | Syntax::Function(_)
         | Syntax::Sink(_)
@@ -90,13 +96,31 @@ fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Co
         | Syntax::Schema(_)
         | Syntax::Comment(..)
         | Syntax::Grant(_) => Ok(Command::Define),
+        Syntax::Query(query) if let Some((table, mut row, shown)) = binder.locking(query)? => {
+            let columns = shown.columns();
+            let values = shown.outputs.into_iter().map(|it| (it.ty, intern(&mut row, it)));
+            let values = values.map(|(ty, at)| Expr::column(at, ty)).collect();
+            let (order, returning) = (by_columns(shown.order, &mut row), Some(Returning { columns, values }));
+            let plan = optimize(context, shown.rel, row)?.plan;
+            Ok(Command::Write(Write {
+                plan,
+                order,
+                returning,
+                is_lock: true,
+                ..Write::of_given_rows(table, Vec::new())
+            }))
+        }
         Syntax::Query(query) => {
             let query = binder.query(query)?;
             select(context, binder.in_listed_order(query)).map(Command::Select)
         }
-        Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
-        Syntax::Update(update) => write((binder.update(update)?, Insertion::default()), Operation::Insert),
-        Syntax::Delete(delete) => write((binder.delete(delete)?, Insertion::default()), Operation::Delete),
+        Syntax::Insert(insert) => binder.insert(insert).and_then(|bound| write(binder, bound, Operation::Insert)),
+        Syntax::Update(update) => {
+            binder.update(update).and_then(|batch| write(binder, (batch, Insertion::default()), Operation::Insert))
+        }
+        Syntax::Delete(delete) => {
+            binder.delete(delete).and_then(|batch| write(binder, (batch, Insertion::default()), Operation::Delete))
+        }
         Syntax::ExplainQuery(query) => explained(binder.query(query)?),
         Syntax::ExplainView { name, analyze } => match catalog.find(catalog.whole_name(&binder.resolve_name(name)?)) {
             Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {

@@ -21,6 +21,7 @@ mod live;
 mod loaded;
 mod lookups;
 mod operations;
+mod orms;
 mod parquet;
 mod policies;
 mod pools;

@@ -84,6 +84,8 @@ pub(super) struct TableWrites {
     pub version: Arc<Version>,
     /// The earliest epoch at which an [`Expected`] row was read.
     pub read: Option<Epoch>,
+    /// The earliest epoch at which a row was read `FOR UPDATE`.
+    pub locked: Option<Epoch>,
     /// The earliest time at which one of those rows expires.
     pub expires: Option<Timestamp>,
     log: Vec<u8>,
@@ -119,6 +121,7 @@ impl TableWrites {
         TableWrites {
             version,
             read: None,
+            locked: None,
             expires: None,
             log: Vec::new(),
             latest: HashTable::new(),

@@ -5,12 +5,12 @@
 //! only by hashes, and not at all for a large batch or after a change of leader. So a refusal is checked against the rows
 //! themselves. If they are as the transaction saw them, the batch is offered again under locks. Otherwise it is 40001,
 //! or 23505 if all that others have done is to take a key that it inserts.
-//! Under `REPEATABLE READ` equal rows are not enough, since another transaction may have written one without changing it.
+//! Under `REPEATABLE READ` and after `FOR UPDATE`, equal rows are not enough, since another transaction may have written one without changing it.
 //!
 //! A transaction that copies rows and then drops or truncates their table depends on all of that table's keys. A write by
 //! anybody else in between would be in neither the copy nor the original.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,7 +75,7 @@ struct Part {
     times: EventTimes,
 }
 
-/// A table that the transaction has read for a write, and of which its DDL discards rows or a column.
+/// A table that the transaction has read for a write, and of which its DDL discards or rewrites rows, or discards a column.
 struct Discarded {
     id: TableId,
     name: String,
@@ -83,8 +83,12 @@ struct Discarded {
 }
 
 impl Discarded {
-    /// `sources` is as the transaction has them. It fails if the DDL may discard a table that has taken the place of one of them.
-    fn among(sources: BTreeMap<TableId, (Epoch, String)>, schema: &Schema) -> Result<Vec<Discarded>> {
+    /// `sources` and `rewritten` are as the transaction has them. It fails if the DDL may discard a table that has taken the place of one of them.
+    fn among(
+        sources: BTreeMap<TableId, (Epoch, String)>,
+        rewritten: &BTreeSet<TableId>,
+        schema: &Schema,
+    ) -> Result<Vec<Discarded>> {
         let (stored, mut discarded) = (&schema.stored.catalog.tables, Vec::new());
         for (id, (read, name)) in sources {
             // The successor of a table that is gone may have been renamed since.
@@ -93,7 +97,7 @@ impl Discarded {
             if others.any(|(other, _)| schema.discards(*other)) {
                 return Err(altered(&name));
             }
-            if stored.contains_key(&id) && schema.discards(id) {
+            if stored.contains_key(&id) && (schema.discards(id) || rewritten.contains(&id)) {
                 discarded.push(Discarded { id, name, read });
             }
         }
@@ -127,8 +131,9 @@ impl Session {
                 self.gateway.delivery.catalogs().confirmed().await?;
             }
             parts.iter().try_for_each(|part| self.grant.may_ingest(&part.table.name))?;
-            let discarded =
-                own.as_ref().map_or(Ok(Vec::new()), |schema| Discarded::among(transaction.sources, schema))?;
+            let discarded = own.as_ref().map_or(Ok(Vec::new()), |schema| {
+                Discarded::among(transaction.sources, &transaction.rewritten, schema)
+            })?;
             let ddl = transaction.ddl.zip(own.as_ref());
             let ddl = ddl.map(|(ddl, schema)| (ddl.statements().cloned().collect(), Scope::of(&ddl, schema).into()));
             self.apply(running, ddl, parts, discarded, &settings).await?;
@@ -348,15 +353,16 @@ impl Commit {
         for Discarded { id, name, read } in &self.discarded {
             let last = uplink.last_write_of_others(vec![(*id, Keys::Any)], writer).await;
             if last.map_err(unanswered)? > *read {
-                let why =
-                    format!("others have written to \"{name}\" after it was read, and its DDL would discard that");
+                let why = format!(
+                    "others have written to \"{name}\" after it was read, and its DDL would miss or discard that"
+                );
                 return Err(conflict(&why)
                     .hint("Nothing was applied. Run the transaction again once the table's writers have paused."));
             }
         }
         let (mut expires, mut taken) = (None, None);
         for Part { id, table, writes, .. } in self.parts.iter().filter(|part| part.writes.read.is_some()) {
-            if let Some(snapshot) = self.snapshot {
+            if let Some(snapshot) = self.snapshot.or(writes.locked) {
                 let keys = checked_keys(&self.running, writes, |it| it.expected != Expected::New).await?;
                 for hashes in Vec::from_iter(keys.iter().map(|key| hash_key(key))).chunks(STATEMENT_KEYS_MAX) {
                     if uplink.last_rival_write(*id, hashes.to_vec()).await.map_err(unanswered)? > snapshot {

@@ -1,11 +1,11 @@
 //! `COPY FROM`: a write whose rows the front end receives and decodes.
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Column, Formula, Op, Plan, Relation, Table};
+use freshet_plan::{Column, Formula, Relation, Table};
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
-use freshet_sql::{RepeatedKeys, Write};
+use freshet_sql::Write;
 use freshet_uplink::Room;
 
 use super::Session;
@@ -73,21 +73,19 @@ impl Session {
         let omitted = table
             .live_columns()
             .filter(|(at, column)| table.replaces_rows && !columns.contains(column) && !table.is_generated(*at));
+        let is_left_out = |at: &usize| !columns.contains(&table.columns[*at]);
         let write = Write {
-            table: id,
-            operation,
-            plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: types_of(table) },
-            repeated_keys: RepeatedKeys::LastWins,
             is_plain_insert: table.key.is_some(),
             omitted: omitted.map(|(at, _)| at).collect(),
-            random: Vec::new(),
-            stamped: table.stamped_key_columns().filter(|at| !columns.contains(&table.columns[*at])).collect(),
-            partly_stamped: Vec::new(),
+            stamped: table.stamped_key_columns().filter(is_left_out).collect(),
+            numbered: table.constraints.identities.keys().copied().filter(is_left_out).collect(),
             now,
+            ..Write::of_given_rows(id, types_of(table))
         };
         refuse_blind_insert(&self.grant, catalog, &write, "COPY")?;
         let reads_rows = Spares::of(table, &write) == Spares::AllRows
             || !write.omitted.is_empty()
+            || !write.numbered.is_empty()
             || self.settings.snapshot().is_some()
             || self.may_meet_hidden_rows(&schema, &write)?;
         let way = if self.is_alone() && !reads_rows {
@@ -130,7 +128,13 @@ impl Session {
             Way::Direct(admission) => return Ok(self.submit(*admission, |it| it.ingest_each(decode)).await?.rows),
             Way::Collected(room) => room,
         };
-        let (running, table) = (self.start()?, schema.catalog().tables[&write.table].clone());
+        let (running, mut table) = (self.start()?, schema.catalog().tables[&write.table].clone());
+        if !write.numbered.is_empty() {
+            // The rows are completed and tested once they have their numbers.
+            let generated = std::mem::take(&mut table.constraints.generated);
+            table.required.retain(|at| !write.numbered.contains(at) && !generated.contains_key(at));
+            table.constraints.checks.clear();
+        }
         let collect = move || {
             let mut batches = Vec::new();
             decode(&table, &mut |columns| batches.extend(Batch::inserts(columns.clone(), columns[0].len()).chunks()))?;
@@ -140,7 +144,7 @@ impl Session {
         let batches = Some(running.compute(collect).await?);
         match self.is_alone() {
             true => Ok(self.write(&running, &schema, write, batches).await?.rows),
-            false => self.write_later(&running, &schema, write, batches).await,
+            false => Ok(self.write_later(&running, &schema, write, batches).await?.rows),
         }
     }
 }

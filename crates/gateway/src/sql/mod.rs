@@ -1,6 +1,5 @@
 //! Runs SQL: DDL as a change of the catalog, a query over the workers' rows at one epoch, a write as a batch.
 
-mod add_key;
 mod buffer;
 mod commit;
 mod copy;
@@ -12,6 +11,7 @@ mod fair;
 pub(crate) mod forks;
 mod gather;
 mod history;
+mod identity;
 mod locks;
 pub(crate) mod members;
 mod now;
@@ -25,6 +25,8 @@ mod reader;
 mod replaced;
 mod replan;
 mod reply;
+mod returning;
+mod rewrite;
 mod rights;
 mod rows;
 mod scan;
@@ -82,6 +84,7 @@ pub(crate) struct Limits {
     threads: StatementThreads,
     templates: point::Templates,
     stamps: now::Stamps,
+    counters: identity::Counters,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
     /// For changing the plans of running views.
@@ -100,6 +103,7 @@ impl Limits {
             administration: Cores::new(1),
             templates: point::Templates::default(),
             stamps: now::Stamps::default(),
+            counters: identity::Counters::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
             build_queues: Default::default(),
@@ -138,6 +142,8 @@ pub struct Session {
     kept: Option<KeptSnapshot>,
     /// Of the last statement, if that was a query.
     footprint: reply::Footprint,
+    /// See [`Session::check_columns_by`].
+    column_check: Option<returning::ColumnCheck>,
 }
 
 pub enum Outcome {
@@ -169,6 +175,7 @@ impl Gateway {
             writer: rand::random(),
             kept: None,
             footprint: Default::default(),
+            column_check: None,
         }
     }
 }
@@ -222,8 +229,8 @@ impl Session {
         if statements.is_empty() {
             return Ok(self.done(0));
         }
-        if statements.iter().any(Statement::adds_key) {
-            return Box::pin(self.define_with_keys(&running, statements)).await.map(|()| self.done(0));
+        if statements.iter().any(Statement::may_rewrite) {
+            return Box::pin(self.define_with_rewrites(&running, statements)).await.map(|()| self.done(0));
         }
         let define = async |session: &mut Session| match session.is_alone() {
             true => session.define_now(&running, statements, None, None).await,
@@ -244,7 +251,7 @@ impl Session {
     }
 
     fn done(&self, rows: u64) -> Outcome {
-        Outcome::Done { epoch: self.min_epoch.max(self.gateway.delivery.visible().epoch), rows }
+        Outcome::Done { epoch: self.readable_from(self.min_epoch), rows }
     }
 
     /// The catalog for the next statement. It must be `exact` for one that reads or writes rows.
@@ -415,11 +422,11 @@ impl Session {
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
                 refuse_blind_insert(&self.grant, schema.catalog(), &write, tag)?;
-                if !self.is_alone() {
-                    return self.write_later(running, schema, write, None).await.map(|rows| self.done(rows));
-                }
-                let written = self.write(running, schema, write, None).await?;
-                return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
+                let written = match self.is_alone() {
+                    true => self.write(running, schema, write, None).await?,
+                    false => self.write_later(running, schema, write, None).await?,
+                };
+                return Ok(written.into_outcome());
             }
             Command::Explain(Explain::View(view) | Explain::Analysis(view)) if !schema.is_stored(view) => {
                 let message = "the view has no operators before its transaction is committed";

@@ -14,7 +14,10 @@ pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Res
     grant.is_valid()?;
     match command {
         Command::Select(select) => may_read(&select.plan),
-        Command::Write(write) => grant.may_ingest(&catalog.tables[&write.table].name).and(may_read(&write.plan)),
+        Command::Write(write) => {
+            grant.may_ingest(&catalog.tables[&write.table].name).and(may_read(&write.plan))?;
+            write.returning.as_ref().map_or(Ok(()), |_| grant.may_read_relation(catalog, Relation::Table(write.table)))
+        }
         Command::Define | Command::Explain(_) | Command::ShowSinks => grant.may_administer(),
         Command::Nothing => Ok(()),
     }

@@ -4,7 +4,7 @@
 //! rollback, a lost connection and a dead gateway all come to the same. Only a statement that is alone in its transaction
 //! takes effect directly, since it can then run again after a conflict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::Array;
@@ -18,6 +18,7 @@ use freshet_sql::{Control, Statement, Write};
 use super::buffer::{Expected, Overlay, Overlays, Record, TableWrites, unexpired};
 use super::commit::{altered, compare_stored, conflict};
 use super::put_off::PutOff;
+use super::returning::Written;
 use super::schema::{Ddl, Schema};
 use super::select::sources;
 use super::stored::{KeySet, Stored, keys_of, types_of, would_erase};
@@ -38,6 +39,8 @@ pub(super) struct Transaction {
     pub tables: BTreeMap<TableId, Arc<TableWrites>>,
     /// The stored tables that its writes were computed from, each with the epoch of the first such read, and its name then.
     pub sources: BTreeMap<TableId, (Epoch, String)>,
+    /// Those of them whose rows its DDL has tested or changed. That is not undone by `ROLLBACK TO`.
+    pub rewritten: BTreeSet<TableId>,
     pub ddl: Option<Ddl>,
     /// Oldest first.
     pub put_off: Vec<PutOff>,
@@ -276,14 +279,14 @@ impl Session {
         running.compute(check).await
     }
 
-    /// Adds a write to the transaction, and returns how many rows it has. `given` is as for [`Session::write`].
+    /// Adds a write to the transaction. `given` is as for [`Session::write`].
     pub(super) async fn write_later(
         &mut self,
         running: &Running,
         schema: &Schema,
         write: Write,
         given: Option<Vec<Batch>>,
-    ) -> Result<u64> {
+    ) -> Result<Written> {
         let (id, table) = (write.table, &schema.catalog().tables[&write.table]);
         check_target(schema.catalog(), id, write.operation)?;
         let reads_stored = |(source, _): &(_, _)| schema.stored.catalog.defined_in(From::from(*source)).is_some();
@@ -291,13 +294,15 @@ impl Session {
             self.sync().await?;
         }
         let _keeper = self.keep_for_expiry(table);
-        let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
+        let mut rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
+        let mut written =
+            Written { epoch: self.readable_from(self.min_epoch), rows: 0, returned: rows.returned.take() };
         for source in tables_behind(&schema.stored.catalog, relations_read(&write)) {
             self.note_source(schema, source, rows.epoch);
         }
         self.check_copied_in_time(schema, &write, rows.epoch)?;
         if rows.batches.iter().all(Batch::is_empty) {
-            return Ok(0);
+            return Ok(written);
         }
         let expectations = match Spares::of(table, &write) {
             _ if table.key.is_none() => None,
@@ -315,10 +320,11 @@ impl Session {
         let end = self.transaction.tables.entry(id).or_insert_with(blank).end();
         self.note(Step::Write(id, end));
         let bytes_max = self.gateway.memory.statements.capacity() / MEMORY_SHARE;
-        let (held, mut count) = (self.transaction.bytes(), 0);
+        let held = self.transaction.bytes();
         let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
         let held_elsewhere = held - writes.bytes();
         writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
+        writes.locked = writes.locked.or(write.is_lock.then_some(rows.epoch));
         let expires = expectations.as_ref().and_then(|it| it.stored.expires);
         writes.expires = writes.expires.into_iter().chain(expires).min();
         let codec = Codec::rows(&types_of(table));
@@ -335,7 +341,7 @@ impl Session {
                 let expected = expectations.as_ref().map_or(Expected::Anything, |it| it.of(key));
                 writes.push(Record { is_delete: write.operation == Operation::Delete, expected, key, row });
             }
-            count += rows.len() as u64;
+            written.rows += rows.len() as u64;
             let bytes = writes.bytes();
             if held_elsewhere + bytes > bytes_max {
                 let message = format!("one transaction can hold at most {} MiB on this gateway", bytes_max >> 20);
@@ -345,7 +351,7 @@ impl Session {
             writes.memory.resize_patiently(bytes).await?;
             tokio::task::yield_now().await;
         }
-        Ok(count)
+        Ok(written)
     }
 
     /// Fails for an [`Session::uncommitted_history`], and for a table whose rows depend on versions that are yet to be compared.

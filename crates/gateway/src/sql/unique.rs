@@ -4,7 +4,7 @@
 //! coordinator refuses the batch if one of them may have been written after that epoch, and they are then looked up again.
 //! So no stored row is ever replaced, whichever epoch was read.
 //!
-//! A table with `on_conflict = 'replace'` is exempt, except for keys that come from `now()`. Their writer expects each to
+//! A table with `on_conflict = 'replace'` is exempt, except for generated keys and those from `now()`. Their writer expects each to
 //! be new, but a transaction has only one time, and two gateways may give out the same.
 
 use std::collections::HashSet;
@@ -43,6 +43,7 @@ impl Spares {
         match () {
             () if !write.is_plain_insert => Spares::Nothing,
             () if !table.replaces_rows || has_stamped_keys(table, write) => Spares::AllRows,
+            () if table.key.iter().flatten().any(|at| write.numbered.contains(at)) => Spares::AllRows,
             () if key_flows(table, write, Flow::around(write.now)).iter().any(Flow::moves) => Spares::OwnRows,
             () => Spares::Nothing,
         }

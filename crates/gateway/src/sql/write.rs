@@ -25,11 +25,12 @@ use freshet_sql::{RepeatedKeys, Select, Write};
 use tokio::time::Instant;
 
 use super::locks::LockGuard;
+use super::returning::Written;
 use super::schema::Schema;
 use super::select::sources;
 use super::stored::{duplicate_key, keys_of, would_erase};
 use super::unique::{Found, Spares};
-use super::{Running, Session};
+use super::{Rows, Running, Session};
 use crate::error::OUTCOME_UNKNOWN;
 use crate::ingest::{STATEMENT_KEYS_MAX, summarize_keys, table_changed};
 use crate::{Acknowledgement, Admission, Destination, Error, Kind, Result};
@@ -46,6 +47,7 @@ pub(super) struct Computed {
     /// The epoch that they were computed from.
     pub epoch: Epoch,
     memory: Claim,
+    pub returned: Option<Rows>,
 }
 
 impl Computed {
@@ -68,7 +70,7 @@ impl Session {
         schema: &Schema,
         write: Write,
         given: Option<Vec<Batch>>,
-    ) -> Result<Acknowledgement> {
+    ) -> Result<Written> {
         let version = &schema.stored;
         let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
         let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
@@ -136,7 +138,9 @@ impl Session {
             admission.read = read.map(|epoch| Read { epoch, expires, lock: lock.as_ref().map(|lock| lock.id) });
             let conflict = match self.submit(admission, |admission| admission.ingest_with(|_| Ok(slices))).await {
                 Err(error) if error.kind == Kind::Conflict => error,
-                outcome => return outcome,
+                outcome => {
+                    return outcome.map(|it| Written { epoch: it.epoch, rows: it.rows, returned: rows.returned });
+                }
             };
             // Under `REPEATABLE READ` it would only read the same rows again.
             let is_lost = snapshot.is_some() && !has_new_keys;
@@ -197,9 +201,13 @@ impl Session {
         let (table, plan) = (&schema.catalog().tables[&write.table], &write.plan);
         let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
         let mut memory = running.claim();
-        let order = if let RepeatedKeys::ByOrder(order) = &write.repeated_keys { order.clone() } else { Vec::new() };
+        let order = match &write.repeated_keys {
+            RepeatedKeys::ByOrder(order) if !order.is_empty() => order.clone(),
+            _ => write.order.clone(),
+        };
         // Given rows have passed their checks as they were decoded, or else when they were first written.
-        let is_complete = given.is_some() || write.operation == Operation::Delete;
+        let is_complete =
+            given.is_some() && write.numbered.is_empty() || write.operation == Operation::Delete || write.is_lock;
         if let Some(given) = given {
             (bytes, batches) = (given.iter().map(Batch::bytes).sum(), given);
             memory.resize_patiently(bytes).await?;
@@ -225,6 +233,7 @@ impl Session {
                 batches.push(batch);
             }
         }
+        self.gateway.number_rows(table, &write.numbered, &mut batches).await?;
         let mut failed_check = None;
         if !is_complete && table.constraints != Default::default() {
             let (table, random, now) = (table.clone(), write.random.clone(), write.now);
@@ -244,11 +253,13 @@ impl Session {
         if write.repeated_keys != RepeatedKeys::LastWins {
             let (table, rule) = (table.clone(), write.repeated_keys.clone());
             batches = running.compute(move || check_distinct(&table, &rule, &batches).map(|()| batches)).await?;
-            batches
-                .iter_mut()
-                .for_each(|batch| batch.columns.truncate(schema.catalog().tables[&write.table].columns.len()));
         }
-        Ok(Computed { batches, bytes, epoch, memory })
+        let returned = match &write.returning {
+            Some(returning) => Some(self.returned(running, returning, &batches).await?),
+            None => None,
+        };
+        batches.iter_mut().for_each(|batch| batch.columns.truncate(table.columns.len()));
+        Ok(Computed { batches, bytes, epoch, memory, returned })
     }
 }
 
@@ -268,10 +279,7 @@ pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
 
 /// Computes the `random` defaults and the generated columns of rows, and gives the error for the first that fails a check.
 fn complete(table: &Table, (random, now): (&[usize], Timestamp), batches: &mut [Batch]) -> Result<Option<Error>> {
-    let refusal = |Violation { condition: (code, sqlstate), error }| {
-        let message = format!("a new row of \"{}\" is refused: {}", table.name, RowError { row: None, ..error });
-        Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }
-    };
+    let refusal = |violation| refusal(table, violation);
     let mut failed_check = None;
     for batch in batches {
         for &column in random {
@@ -285,7 +293,12 @@ fn complete(table: &Table, (random, now): (&[usize], Timestamp), batches: &mut [
     Ok(failed_check.map(refusal))
 }
 
-fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
+pub(super) fn refusal(table: &Table, Violation { condition: (code, sqlstate), error }: Violation) -> Error {
+    let message = format!("a new row of \"{}\" is refused: {}", table.name, RowError { row: None, ..error });
+    Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }
+}
+
+pub(super) fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
     let required =
         if operation == Operation::Delete { table.key.as_deref().unwrap_or_default() } else { &table.required };
     let Some(column) = required.iter().find(|column| batch.columns[**column].null_count() > 0) else { return Ok(()) };

@@ -22,6 +22,7 @@ mod moved_reads;
 mod now;
 mod old_batches;
 mod one_off;
+mod orms;
 mod portals;
 mod postgres;
 mod reads;

@@ -29,7 +29,7 @@ pub fn conninfo(address: SocketAddr, more: &str) -> String {
     format!("host={} port={} user=anybody {more}", address.ip(), address.port())
 }
 
-fn spawn(command: &mut Command) -> Child {
+pub fn spawn(command: &mut Command) -> Child {
     let command = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
     command.spawn().unwrap_or_else(|error| panic!("can't run {command:?}: {error}. scripts/test installs it."))
 }
@@ -42,7 +42,7 @@ pub async fn psql(conninfo: &str, script: &str) -> String {
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
-fn python(script: &str, check: &str, conninfo: &str) -> Child {
+pub fn python(script: &str, check: &str, conninfo: &str) -> Child {
     spawn(Command::new("python3").args([&format!("{}/tests/it/{script}", env!("CARGO_MANIFEST_DIR")), check, conninfo]))
 }
 
@@ -50,7 +50,7 @@ fn psycopg(check: &str, conninfo: &str) -> Child {
     python("psycopg_client.py", check, conninfo)
 }
 
-async fn succeeds(child: Child) {
+pub async fn succeeds(child: Child) {
     let output = child.wait_with_output().await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

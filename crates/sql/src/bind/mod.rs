@@ -26,6 +26,7 @@ mod precision;
 mod query;
 mod recursion;
 mod regression;
+mod returning;
 mod scope;
 mod select;
 mod set_operation;

@@ -60,7 +60,7 @@ pub fn policy_subqueries(catalog: &Catalog, relation: Relation, reader: Reader) 
 
 /// A policy's condition, and what it reads beside its row.
 pub struct BoundPolicy {
-    condition: Expr,
+    pub condition: Expr,
     pub subqueries: Vec<LiveSelect>,
     pub mentions: Vec<Mention>,
     /// Its bare names that mean no column. A column that comes or goes may change that.

@@ -63,7 +63,7 @@ impl<'a> Clauses<'a> {
     fn of(query: &'a ast::Query) -> Result<Self> {
         let emits = query.locks.iter().any(crate::syntax::event_time::is_emit_clause);
         refuse(emits, "EMIT ON WINDOW CLOSE anywhere but at the end of a materialized view")?;
-        refuse(!query.locks.is_empty(), "locking rows")?;
+        refuse(!query.locks.is_empty(), "locking rows anywhere but in the outermost SELECT of a statement")?;
         let is_foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
         refuse(is_foreign || !query.pipe_operators.is_empty(), "this clause of another dialect")?;
         let order_by = match query.order_by.as_ref().map(|order_by| &order_by.kind) {

@@ -133,7 +133,7 @@ impl Binder<'_> {
         }
     }
 
-    fn select_list(&mut self, items: &[SelectItem]) -> Result<(Vec<String>, Vec<Expr>)> {
+    pub(super) fn select_list(&mut self, items: &[SelectItem]) -> Result<(Vec<String>, Vec<Expr>)> {
         let mut columns = Vec::new();
         for item in items {
             match item {

@@ -46,6 +46,8 @@ impl<'a> Binder<'a> {
             let value = value.map_or(Ok(Value::Null), |text| scalar::parse(text, *ty))?;
             return Ok(Some(typed(Expr::literal(value, *ty))));
         }
+        refuse(matches!(name, "nextval" | "currval" | "setval" | "lastval"), "a function of sequences")
+            .map_err(|error| error.hint("Use an identity column, with RETURNING and ALTER COLUMN .. RESTART WITH."))?;
         Ok(Some(match (name, args) {
             (_, [given]) if let Some(object) = Object::named(name.strip_prefix("to_").unwrap_or(name)) => {
                 let given = self.expr(given)?;

@@ -38,6 +38,10 @@ pub struct Insertion {
     pub stamped: Vec<usize>,
     /// As [`crate::Write::partly_stamped`].
     pub partly_stamped: Vec<usize>,
+    /// As [`crate::Write::numbered`].
+    pub numbered: Vec<usize>,
+    /// As [`crate::Write::order`].
+    pub shown_order: Vec<SortKey>,
 }
 
 /// Whether the statement says `ON CONFLICT DO UPDATE`.
@@ -47,7 +51,7 @@ pub fn updates_on_conflict(insert: &ast::Insert) -> bool {
 
 impl<'a> Binder<'a> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Result<(Batch, Insertion)> {
-        refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;
+        refuse(insert.output.is_some(), "OUTPUT")?;
         if insert.or.is_some() || insert.ignore || insert.replace_into || insert.overwrite {
             return Err(Error::unsupported("INSERT with OR, IGNORE, REPLACE or OVERWRITE").hint("Use ON CONFLICT."));
         }
@@ -70,6 +74,12 @@ impl<'a> Binder<'a> {
         };
         let is_plain_insert = insert.on.is_none() && table.key.is_some();
         let (replaces, mut is_listed) = (is_plain_insert && table.replaces_rows, false);
+        let may_be_ignored = replaces && table.version_column.is_some();
+        refuse(
+            may_be_ignored && insert.returning.is_some(),
+            "RETURNING without ON CONFLICT in a table with a version_column",
+        )?;
+        let shows_order = insert.returning.is_some() || !table.constraints.identities.is_empty();
         let is_written_out = matches!(*source.body, SetExpr::Values(_))
             && source.with.is_none()
             && source.limit_clause.is_none()
@@ -77,7 +87,7 @@ impl<'a> Binder<'a> {
         // A random default is drawn for each row of a `VALUES`, and follows the values that were written.
         let is_random = |at: &usize| table.constraints.defaults[at].reads(Formula::RANDOM_UUID);
         let (all_random, mut drawn) = (table.constraints.defaults.keys().copied().filter(is_random), Vec::new());
-        let Query { rel, outputs, mut order, .. } = match &*source.body {
+        let Query { rel, outputs, order, .. } = match &*source.body {
             SetExpr::Values(values) if is_written_out => {
                 let rows = values.rows.iter().map(|row| {
                     check(row.len())?;
@@ -90,8 +100,11 @@ impl<'a> Binder<'a> {
                 let mut rows = rows.collect::<Result<Vec<_>>>()?;
                 let is_constant =
                     |it: &Expr| as_literal(it).is_some() || as_literal(&scalar::fold(it.clone())).is_some();
-                is_listed = replaces && (rows.len() == 1 || rows.iter().flat_map(|row| &row.outputs).all(is_constant));
-                let is_numbered = keeps_first || replaces && !is_listed;
+                let needs_order = replaces || shows_order;
+                is_listed = needs_order
+                    && (rows.len() == 1
+                        || insert.on.is_none() && rows.iter().flat_map(|row| &row.outputs).all(is_constant));
+                let is_numbered = keeps_first || needs_order && !is_listed;
                 for (row, position) in rows.iter_mut().zip(0..).filter(|_| is_numbered) {
                     row.outputs.push(bigint(position));
                 }
@@ -99,10 +112,11 @@ impl<'a> Binder<'a> {
                 query.order.extend(query.outputs.pop_if(|_| is_numbered).map(ascending));
                 query
             }
-            // A series or an array gives its rows an order that SQL does not promise.
-            _ if replaces && source.order_by.is_none() => Query { order: Vec::new(), ..self.query(source)? },
             _ => self.query(source)?,
         };
+        let shown_order = if shows_order && !is_listed { order.clone() } else { Vec::new() };
+        // A series or an array gives its rows an order that SQL does not promise.
+        let mut order = if replaces && !is_written_out && source.order_by.is_none() { Vec::new() } else { order };
         check(outputs.len() - drawn.len())?;
         targets.truncate(outputs.len() - drawn.len());
         if !is_written_out {
@@ -110,20 +124,31 @@ impl<'a> Binder<'a> {
         }
         let is_omitted = |at: &usize| !targets.contains(at) && !table.is_generated(*at);
         let omitted = table.live_columns().map(|(at, _)| at).filter(is_omitted).collect();
-        let (mut stamped, mut partly_stamped) = (Vec::new(), Vec::new());
-        for at in table.stamped_key_columns() {
-            match (targets.iter().position(|it| *it == at), &*source.body) {
-                (None, _) => stamped.push(at),
-                (Some(position), SetExpr::Values(values)) => {
-                    match values.rows.iter().filter(|row| is_default(&row[position])).count() {
-                        0 => {}
-                        count if count == values.rows.len() => stamped.push(at),
-                        _ => partly_stamped.push(at),
+        // The columns that all rows leave to their defaults, and those that only some do.
+        let by_defaults = |columns: &mut dyn Iterator<Item = usize>| {
+            let (mut in_all, mut in_some) = (Vec::new(), Vec::new());
+            for at in columns {
+                match (targets.iter().position(|it| *it == at), &*source.body) {
+                    (None, _) => in_all.push(at),
+                    (Some(position), SetExpr::Values(values)) => {
+                        match values.rows.iter().filter(|row| is_default(&row[position])).count() {
+                            0 => {}
+                            count if count == values.rows.len() => in_all.push(at),
+                            _ => in_some.push(at),
+                        }
                     }
+                    _ => {}
                 }
-                _ => {}
             }
-        }
+            (in_all, in_some)
+        };
+        let (stamped, partly_stamped) = by_defaults(&mut table.stamped_key_columns());
+        let (all_numbered, partly_numbered) = by_defaults(&mut table.constraints.identities.keys().copied());
+        let is_in_key = |at: &usize| table.key.iter().flatten().any(|it| it == at);
+        let mixes_keys = insert.on.is_some() && partly_numbered.iter().any(is_in_key);
+        refuse(mixes_keys, "ON CONFLICT where only some of the rows get a generated key")?;
+        let (has_new_keys, numbered) = (all_numbered.iter().any(is_in_key), [all_numbered, partly_numbered].concat());
+        let insertion = Insertion { is_plain_insert, numbered, shown_order, ..Insertion::default() };
         targets.extend(drawn);
         let random = Vec::from_iter(all_random.filter(|at| !targets.contains(at)));
         refuse(insert.on.is_some() && !random.is_empty(), "ON CONFLICT after a query whose rows get a random default")?;
@@ -138,18 +163,11 @@ impl<'a> Binder<'a> {
             order.insert(0, ascending(row[at].clone()));
         }
         match &insert.on {
-            None if replaces => Ok((
-                (id, rel, row),
-                Insertion {
-                    is_plain_insert,
-                    order: Some(order).filter(|_| !is_listed),
-                    omitted,
-                    random,
-                    stamped,
-                    partly_stamped,
-                },
-            )),
-            None => Ok(((id, rel, row), Insertion { is_plain_insert, random, stamped, ..Insertion::default() })),
+            None if replaces => {
+                let order = Some(order).filter(|_| !is_listed);
+                Ok(((id, rel, row), Insertion { order, omitted, random, stamped, partly_stamped, ..insertion }))
+            }
+            None => Ok(((id, rel, row), Insertion { random, stamped, ..insertion })),
             Some(OnInsert::OnConflict(conflict)) => {
                 // The clause may read them through `excluded`.
                 for (at, formula) in &table.constraints.generated {
@@ -161,7 +179,10 @@ impl<'a> Binder<'a> {
                     .map_or(self.context.catalog.split_name(&table.name).1.to_owned(), |alias| {
                         whole_identifier(&alias.alias)
                     });
-                Ok((self.on_conflict((id, rel, row), order, &alias, conflict)?, Insertion::default()))
+                let plain = has_new_keys.then(|| (id, rel.clone(), row.clone()));
+                let batch = self.on_conflict((id, rel, row), order, (&alias, &insertion.numbered), conflict)?;
+                // A generated key is meant to be new, so there is nothing for the clause to do.
+                Ok((plain.unwrap_or(batch), Insertion { is_plain_insert: has_new_keys, ..insertion }))
             }
             Some(other) => Err(Error::unsupported(other)),
         }
@@ -172,7 +193,7 @@ impl<'a> Binder<'a> {
         &mut self,
         (id, mut rel, row): Batch,
         mut order: Vec<SortKey>,
-        alias: &str,
+        (alias, numbered): (&str, &[usize]),
         conflict: &ast::OnConflict,
     ) -> Result<Batch> {
         let table = &self.context.catalog.tables[&id];
@@ -197,7 +218,7 @@ impl<'a> Binder<'a> {
             return Ok((id, rel, row));
         }
         if does_nothing {
-            order.insert(0, ascending(not(is_invalid(table, &row))));
+            order.insert(0, ascending(not(is_invalid(table, &row, numbered))));
             let first = TopN::first(key.iter().map(|at| row[*at].clone()).collect(), order);
             rel = rel.then(Op::TopN(first), Vec::new());
         }
@@ -205,7 +226,7 @@ impl<'a> Binder<'a> {
         let (old, mut changed) = (existing.rel.columns(), existing.outputs);
         let on = key.iter().map(|at| compare(new[*at].expr(), Comparison::Eq, old[*at].expr())).collect();
         // As in PostgreSQL, an invalid row fails the statement even if it meets another. So it is passed on as it is.
-        let is_invalid = is_invalid(table, &Vec::from_iter(new.iter().map(|it| it.expr())));
+        let is_invalid = is_invalid(table, &Vec::from_iter(new.iter().map(|it| it.expr())), numbered);
         let (mut rel, is_new) =
             (rel.join(JoinKind::Left, existing.rel, on), or(vec![is_null(old[key[0]].expr()), is_invalid]));
         let scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
@@ -267,13 +288,17 @@ impl<'a> Binder<'a> {
             }
             let is_random = table.constraints.defaults.get(&at).is_some_and(|it| it.reads(Formula::RANDOM_UUID));
             refuse(is_random && is_default(value), "setting a column to its random DEFAULT")?;
+            refuse(
+                table.constraints.identities.contains_key(&at) && is_default(value),
+                "setting an identity to DEFAULT",
+            )?;
             row[at] = self.stored(value, table, at)?;
         }
         Ok(())
     }
 
     pub fn update(&mut self, update: &ast::Update) -> Result<Batch> {
-        refuse(update.returning.is_some() || update.output.is_some() || update.limit.is_some(), "RETURNING or LIMIT")?;
+        refuse(update.output.is_some() || update.limit.is_some(), "OUTPUT or LIMIT")?;
         refuse(update.or.is_some(), "UPDATE OR")?;
         let others = match &update.from {
             Some(UpdateTableFromKind::BeforeSet(others) | UpdateTableFromKind::AfterSet(others)) => &others[..],
@@ -283,7 +308,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn delete(&mut self, delete: &ast::Delete) -> Result<Batch> {
-        refuse(delete.returning.is_some() || delete.output.is_some() || delete.limit.is_some(), "RETURNING or LIMIT")?;
+        refuse(delete.output.is_some() || delete.limit.is_some(), "OUTPUT or LIMIT")?;
         refuse(!delete.tables.is_empty(), "naming a table before FROM in DELETE")?;
         let (FromTable::WithFromKeyword(tables) | FromTable::WithoutKeyword(tables)) = &delete.from;
         let [table] = &tables[..] else { return Err(Error::unsupported("deleting from several tables")) };
@@ -334,7 +359,7 @@ impl<'a> Binder<'a> {
         })
     }
 
-    fn target(&self, name: &ast::ObjectName) -> Result<(TableId, &'a Table)> {
+    pub(super) fn target(&self, name: &ast::ObjectName) -> Result<(TableId, &'a Table)> {
         let name = self.resolve_name(&relation_name(name)?)?;
         match (self.find)(self.context.catalog.whole_name(&name)) {
             Some(Relation::Table(id)) => Ok((id, &self.context.catalog.tables[&id])),
@@ -384,10 +409,10 @@ fn is_not_older(new: &Expr, old: Expr) -> Expr {
     crate::rel::exprs::coalesce(compare(new.clone(), Comparison::GtEq, old), boolean(true))
 }
 
-/// Whether a row breaks a `NOT NULL` or a check of its table.
-fn is_invalid(table: &Table, row: &[Expr]) -> Expr {
+/// Whether a row breaks a `NOT NULL` or a check of its table. Its `numbered` columns have no values yet.
+fn is_invalid(table: &Table, row: &[Expr], numbered: &[usize]) -> Expr {
     let breaks = |check: &Formula| same(check.expr.substitute(&|column, _| row[column].clone()), boolean(false));
-    let missing = table.required.iter().map(|at| is_null(row[*at].clone()));
+    let missing = table.required.iter().filter(|at| !numbered.contains(at)).map(|at| is_null(row[*at].clone()));
     or(missing.chain(table.constraints.checks.values().map(breaks)).collect())
 }
 
@@ -397,7 +422,8 @@ fn is_default(value: &ast::Expr) -> bool {
 
 fn check_not_generated(table: &Table, at: usize) -> Result<()> {
     let message = format_args!("column \"{}\" is generated, so it can only be set to DEFAULT", table.columns[at].name);
-    Condition::GENERATED_ALWAYS.unless(!table.is_generated(at), message)
+    let is_always = table.constraints.identities.get(&at).is_some_and(|identity| identity.is_always);
+    Condition::GENERATED_ALWAYS.unless(!table.is_generated(at) && !is_always, message)
 }
 
 pub(super) fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {

@@ -1,12 +1,14 @@
 //! What `ALTER` does to a table or a view.
 
-use freshet_plan::{Column, Relation, Table, TableSource};
+use freshet_plan::{Column, Constraints, ExprKind, Relation, Table, TableSource, Value};
 use freshet_protocol::{TableId, ViewId};
 use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
 
-use super::table::{column_type, note_enum, position, set_option, unsupported_constraint, whole_name};
+use super::rewrite::Rewrite;
+use super::table::{column_type, is_required, note_enum, position, set_option, whole_name};
 use super::{Bound, Definer};
 use crate::bind::declared;
+use crate::error::refuse;
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{Action, Alter, DropRelations, RelationKind, identifier, parse_query};
 use crate::{Condition, Result};
@@ -32,6 +34,12 @@ impl Definer<'_> {
             self.check_kind(relation, *kind)?;
         }
         let mut has_changed = false;
+        let mut rewrite = match relation {
+            Relation::Table(id) if actions.iter().any(Action::may_rewrite) => {
+                Some(Rewrite::of(id, &self.catalog.tables[&id]))
+            }
+            _ => None,
+        };
         for action in actions {
             has_changed |= match (action, relation) {
                 (Action::Rename(name), _) => {
@@ -42,9 +50,10 @@ impl Definer<'_> {
                 (Action::SetOwner, _) => false,
                 (Action::RowSecurity { enables }, _) => self.set_row_security(relation, *enables)?,
                 (_, Relation::View(_)) => unreachable!("the grammar has these actions only for tables"),
-                (Action::AddColumn { column, if_not_exists }, Relation::Table(id)) => {
-                    self.altering(&[relation].into(), |this| this.add_column(id, column, *if_not_exists))?
-                }
+                (Action::AddColumn { column, if_not_exists }, Relation::Table(id)) => self
+                    .altering(&[relation].into(), |this| {
+                        this.add_column(id, column, *if_not_exists, rewrite.as_mut())
+                    })?,
                 (Action::DropColumn { name, if_exists, cascade }, Relation::Table(id)) => {
                     let is_missing = position(&self.catalog.tables[&id].columns, name).is_err();
                     if *if_exists && is_missing {
@@ -57,7 +66,28 @@ impl Definer<'_> {
                     self.set_default(id, column, default.as_deref()).map(|()| true)?
                 }
                 (Action::SetLabels(column, written), Relation::Table(id)) => self.set_labels(id, column, written)?,
-                (Action::AddKey(columns), Relation::Table(id)) => self.add_primary_key(id, columns).map(|()| true)?,
+                (Action::SetType(column, written, using), Relation::Table(_)) => {
+                    self.set_type(column, (written, using.as_deref()), rewrite.as_mut().expect("it may rewrite"))?
+                }
+                (Action::SetRequired(column, is_required), Relation::Table(id)) => {
+                    self.set_required(id, column, *is_required)?
+                }
+                (Action::AddIdentity(column, option), Relation::Table(id)) => {
+                    let at = position(&self.altered(id).columns, column)?;
+                    self.add_identity(id, at, Some(option)).map(|()| true)?
+                }
+                (Action::DropIdentity { column, if_exists }, Relation::Table(id)) => {
+                    self.drop_identity(id, column, *if_exists)?
+                }
+                (Action::Restart(column, first), Relation::Table(id)) => {
+                    self.restart_identity(id, column, first.as_deref()).map(|()| true)?
+                }
+                (Action::RenameColumn(old, new), Relation::Table(id)) => {
+                    self.rename_column(id, old, new).map(|()| true)?
+                }
+                (Action::AddKey(columns), Relation::Table(_)) => {
+                    self.add_primary_key(columns, rewrite.as_mut().expect("it may rewrite")).map(|()| true)?
+                }
                 (Action::AddConstraint { constraint, validates }, Relation::Table(id)) => {
                     self.add_later_constraint(id, constraint, *validates).map(|()| true)?
                 }
@@ -69,6 +99,7 @@ impl Definer<'_> {
                 }
             };
         }
+        rewrite.map_or(Ok(()), |rewrite| self.finish_rewrite(rewrite))?;
         Ok(has_changed)
     }
 
@@ -102,7 +133,14 @@ impl Definer<'_> {
         table
     }
 
-    fn add_column(&mut self, id: TableId, column: &ColumnDef, if_not_exists: bool) -> Result<bool> {
+    /// There is a `rewrite` if the column has a default or a constraint.
+    fn add_column(
+        &mut self,
+        id: TableId,
+        column: &ColumnDef,
+        if_not_exists: bool,
+        rewrite: Option<&mut Rewrite>,
+    ) -> Result<bool> {
         self.check_not_errors_table(id)?;
         let (table, name) = (&self.catalog.tables[&id], identifier(&column.name));
         if position(&table.columns, &name).is_ok() {
@@ -112,11 +150,8 @@ impl Definer<'_> {
         if table.columns.len() >= COLUMNS_MAX {
             return Err(too_complex("has too many columns, counting those that were dropped"));
         }
-        if let Some(option) = column.options.iter().find(|option| option.option != ColumnOption::Null) {
-            return Err(
-                unsupported_constraint(&option.option).hint("A column that is added is NULL in the earlier rows.")
-            );
-        }
+        let is_key = column.options.iter().any(|it| matches!(it.option, ColumnOption::PrimaryKey(_)));
+        refuse(is_key, "adding a column as the primary key")?;
         let ty = column_type(&column.data_type)?;
         note_enum(self.catalog, id, &column.data_type)?;
         let added = self.next_id();
@@ -125,8 +160,19 @@ impl Definer<'_> {
         table.whole_names.extend(whole_name(column).map(|whole| (table.columns.len(), whole)));
         table.columns.push(Column { name, ty });
         table.alterations.added.push(added);
-        if table.add_spelling(table.columns.len() - 1) {
-            table.alterations.added.push(added);
+        let at = table.columns.len() - 1;
+        table.required.extend(is_required(column).then_some(at));
+        let is_spelled = table.add_spelling(at);
+        table.alterations.added.extend(is_spelled.then_some(added));
+        if let Some(rewrite) = rewrite {
+            self.add_column_constraints(id, column)?;
+            self.check_constraints(id)?;
+            let Constraints { defaults, generated, identities, checks, .. } = &self.catalog.tables[&id].constraints;
+            let default = defaults.get(&at).filter(|it| it.expr.kind != ExprKind::Literal(Value::Null));
+            refuse(is_spelled && default.is_some(), "adding a bpchar without a length that has a default")?;
+            rewrite.defaults.extend(default.map(|default| (at, default.clone())));
+            rewrite.writes |= default.is_some() || generated.contains_key(&at) || identities.contains_key(&at);
+            rewrite.has_new_checks |= checks.values().any(|check| check.reads(at));
         }
         // An index holds whole rows, so it must be rebuilt with the new column.
         for index in self.indexes_of(id) {

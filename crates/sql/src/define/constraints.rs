@@ -8,10 +8,11 @@ use sqlparser::ast::{
 };
 
 use super::Definer;
+use super::rewrite::Rewrite;
 use super::table::{key_positions, position, unsupported_constraint};
 use crate::bind::{default_formula, row_formula};
 use crate::error::refuse;
-use crate::syntax::{CreateTable, identifier};
+use crate::syntax::{CreateTable, identifier, serial_type};
 use crate::system::derived_name;
 use crate::{Condition, Error, Result};
 
@@ -27,16 +28,21 @@ impl Definer<'_> {
         self.check_constraints(id)
     }
 
-    fn constraints(&mut self, id: TableId) -> &mut Constraints {
+    pub(super) fn constraints(&mut self, id: TableId) -> &mut Constraints {
         &mut self.catalog.tables.get_mut(&id).expect("it has a name").constraints
     }
 
-    fn add_column_constraints(&mut self, id: TableId, column: &ColumnDef) -> Result<()> {
+    pub(super) fn add_column_constraints(&mut self, id: TableId, column: &ColumnDef) -> Result<()> {
         let at = position(&self.catalog.tables[&id].columns, &identifier(&column.name))?;
         let gives_value =
             |it: &&ast::ColumnOptionDef| matches!(it.option, ColumnOption::Default(_) | ColumnOption::Generated { .. });
         let message = format_args!("column {} has more than one default or generation expression", column.name);
-        Condition::SYNTAX.unless(column.options.iter().filter(gives_value).count() <= 1, message)?;
+        let is_serial = serial_type(&column.data_type).is_some();
+        Condition::SYNTAX
+            .unless(column.options.iter().filter(gives_value).count() + usize::from(is_serial) <= 1, message)?;
+        if is_serial {
+            self.add_identity(id, at, None)?;
+        }
         for ast::ColumnOptionDef { name, option } in column.options.iter().cloned() {
             let constraint = match option {
                 ColumnOption::Null | ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => continue,
@@ -48,6 +54,10 @@ impl Definer<'_> {
                 ColumnOption::Generated { generation_expr: Some(expr), .. } => {
                     let formula = row_formula(self.catalog, id, Some(at), &expr)?;
                     self.constraints(id).generated.insert(at, formula);
+                    continue;
+                }
+                ColumnOption::Generated { .. } => {
+                    self.add_identity(id, at, Some(&option))?;
                     continue;
                 }
                 ColumnOption::Check(check) => CheckConstraint { name, ..check }.into(),
@@ -103,7 +113,7 @@ impl Definer<'_> {
     }
 
     /// Fails if the constraints can't hold together, or with the table's source.
-    fn check_constraints(&self, id: TableId) -> Result<()> {
+    pub(super) fn check_constraints(&self, id: TableId) -> Result<()> {
         let table = &self.catalog.tables[&id];
         let Constraints { defaults, generated, checks, .. } = &table.constraints;
         let reads_generated = |it: &Formula| generated.keys().any(|column| it.reads(*column));
@@ -137,6 +147,10 @@ impl Definer<'_> {
             !self.catalog.tables[&id].is_generated(at),
             format_args!("column \"{column}\" is a generated column"),
         )?;
+        let is_identity = self.catalog.tables[&id].constraints.identities.contains_key(&at);
+        Condition::SYNTAX
+            .unless(!is_identity, format_args!("column \"{column}\" is an identity column"))
+            .map_err(|error| error.hint("Use ALTER COLUMN .. DROP IDENTITY first."))?;
         match default.map(|expr| default_formula(self.catalog, id, at, expr)).transpose()? {
             Some(formula) => self.altered(id).constraints.defaults.insert(at, formula),
             None => self.altered(id).constraints.defaults.remove(&at),
@@ -175,9 +189,9 @@ impl Definer<'_> {
         Condition::UNDEFINED_OBJECT.unless(if_exists, message).map(|()| false)
     }
 
-    /// `ADD PRIMARY KEY` puts an empty keyed table in the place of an append-only one, as `TRUNCATE` does. The caller
-    /// must write the rows again in the same transaction; see [`crate::Statement::table_to_key`].
-    pub(super) fn add_primary_key(&mut self, id: TableId, columns: &[ast::IndexColumn]) -> Result<()> {
+    /// Workers keep the rows of a keyed table, but not those of an append-only one, so the table is replaced.
+    pub(super) fn add_primary_key(&mut self, columns: &[ast::IndexColumn], rewrite: &mut Rewrite) -> Result<()> {
+        let id = rewrite.id;
         let table = self.catalog.tables.get_mut(&id).expect("it has a name");
         Condition::INVALID_TABLE_DEFINITION.unless(table.key.is_none(), "a table can have only one primary key")?;
         let is_of_events =
@@ -188,10 +202,8 @@ impl Definer<'_> {
         table.required.sort_unstable();
         table.required.dedup();
         table.key = Some(key);
-        let name = table.name.clone();
-        self.check_constraints(id)?;
-        self.refilled.insert(id);
-        self.truncate(&[name]).map(drop)
+        (rewrite.writes, rewrite.replaces) = (true, true);
+        self.check_constraints(id)
     }
 }
 
@@ -205,7 +217,7 @@ fn check_not_enforced(keyword: &str, characteristics: Option<ConstraintCharacter
 
 /// Removes what goes with a column that is dropped. As in PostgreSQL, that includes the checks which read it.
 pub fn drop_with_column(table: &mut Table, column: usize) -> Result<()> {
-    let Constraints { defaults, generated, checks, unenforced } = &mut table.constraints;
+    let Constraints { defaults, generated, checks, unenforced, identities } = &mut table.constraints;
     let name = &table.columns[column].name;
     if let Some((reader, _)) = generated.iter().find(|(_, formula)| formula.reads(column)) {
         let message =
@@ -214,6 +226,7 @@ pub fn drop_with_column(table: &mut Table, column: usize) -> Result<()> {
     }
     defaults.remove(&column);
     generated.remove(&column);
+    identities.remove(&column);
     checks.retain(|_, check| !check.reads(column));
     unenforced
         .retain(|_, sql| !crate::syntax::words(sql).iter().take_while(|it| *it != "references").any(|it| it == name));

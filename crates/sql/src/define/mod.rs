@@ -2,11 +2,13 @@
 //! readers.
 
 mod alter;
+mod columns;
 mod constraints;
 mod copies;
 mod function;
 mod grant;
 mod history;
+mod identity;
 mod index;
 pub mod infer;
 pub mod json_policies;
@@ -18,8 +20,10 @@ mod policy;
 pub mod policy_indexes;
 mod pools;
 mod rename;
+mod rename_column;
 mod replace;
 mod resume;
+pub mod rewrite;
 mod row_security;
 mod schema;
 mod sink;
@@ -87,8 +91,10 @@ pub struct Definer<'a> {
     dropped_names: BTreeSet<String>,
     /// The names that the tables had which have been replaced by empty ones.
     truncated: BTreeMap<TableId, String>,
-    /// The tables that `ADD PRIMARY KEY` has replaced. Unlike truncated ones, their successors get all their rows.
+    /// The tables that a rewrite has replaced. Unlike truncated ones, their successors get all their rows.
     refilled: BTreeSet<TableId>,
+    /// What the last `ALTER TABLE` needs done with its table's rows.
+    rewrite: Option<rewrite::Rewrite>,
     /// Whether `RESUME` has built an outdated view again.
     is_rebuilding: bool,
     /// What `DROP .. CASCADE` has dropped. Sinks go with it, unless other views have taken the names by the end.
@@ -154,6 +160,7 @@ impl<'a> Definer<'a> {
             dropped_names: BTreeSet::new(),
             truncated: BTreeMap::new(),
             refilled: BTreeSet::new(),
+            rewrite: None,
             is_rebuilding: false,
             cascaded: BTreeSet::new(),
             bereft_policies: BTreeMap::new(),
@@ -172,7 +179,7 @@ impl<'a> Definer<'a> {
                 || !statements.iter().all(Statement::only_creates);
             let (before, mut has_changed) = ((forgets && may_take_name).then(|| self.catalog.clone()), false);
             for statement in statements {
-                has_changed |= in_time_zone(&Zone::stored(&statement.time_zone), || self.apply(statement))?;
+                has_changed |= self.apply_alone(statement)?;
                 self.keep_originals();
             }
             Condition::NOT_IN_PREREQUISITE_STATE.unless(
@@ -190,6 +197,11 @@ impl<'a> Definer<'a> {
             self.catalog.note_row_security_of_sources();
             Ok(has_changed)
         })
+    }
+
+    /// Applies a statement without what [`Definer::apply_all`] does at the end of a request.
+    fn apply_alone(&mut self, statement: &Statement) -> Result<bool> {
+        on_large_stack(|| in_time_zone(&Zone::stored(&statement.time_zone), || self.apply(statement)))
     }
 
     /// Forgets unused enums, the stops of views that are gone, and each former name that a materialized view has in the end.
@@ -226,7 +238,11 @@ impl<'a> Definer<'a> {
             Syntax::SetViewOptions(set) => self.set_view_options(&set),
             Syntax::AlterPool(set) => self.alter_pool(&set),
             Syntax::Alter(alter) => self.alter(&alter),
-            Syntax::Truncate(names) => self.truncate(&names),
+            Syntax::Truncate(names, restarts) => {
+                self.truncate(&names)?;
+                names.iter().filter(|_| restarts).for_each(|name| self.restart_identities(name));
+                Ok(true)
+            }
             Syntax::Resume(kind, name, cascades) => self.resume(kind, &name, cascades),
             _ => Ok(false),
         }

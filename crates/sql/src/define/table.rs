@@ -11,7 +11,7 @@ use super::check_columns;
 use super::source::is_source_option;
 use crate::bind::{data_type, declared, enums, literal};
 use crate::limits::{COLUMNS_MAX, too_complex};
-use crate::syntax::{CreateTable, identifier, whole_identifier};
+use crate::syntax::{CreateTable, identifier, serial_type, whole_identifier};
 use crate::{Condition, Error, Result};
 
 const INVALID: Condition = Condition::INVALID_TABLE_DEFINITION;
@@ -23,14 +23,11 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
     let (mut columns, mut required, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     for (at, column) in create.columns.iter().enumerate() {
         columns.push(Column { name: identifier(&column.name), ty: column_type(&column.data_type)? });
-        for option in &column.options {
-            match &option.option {
-                ColumnOption::NotNull => required.push(at),
-                ColumnOption::PrimaryKey(_) => keys.push(vec![at]),
-                // The others are bound once the table is in the catalog.
-                _ => {}
-            }
-        }
+        // Its other options are bound once the table is in the catalog.
+        required.extend(is_required(column).then_some(at));
+        keys.extend(
+            column.options.iter().filter(|it| matches!(it.option, ColumnOption::PrimaryKey(_))).map(|_| vec![at]),
+        );
     }
     check_columns(&columns)?;
     for constraint in &create.constraints {
@@ -75,10 +72,18 @@ pub fn table(catalog: &Catalog, create: &CreateTable) -> Result<Table> {
     Ok(table)
 }
 
+/// Whether a column is `NOT NULL`, as a `serial` or an identity column always is.
+pub(super) fn is_required(column: &ast::ColumnDef) -> bool {
+    let requires = |it: &ast::ColumnOptionDef| {
+        matches!(it.option, ColumnOption::NotNull | ColumnOption::Generated { generation_expr: None, .. })
+    };
+    serial_type(&column.data_type).is_some() || column.options.iter().any(requires)
+}
+
 /// A column may have a type that no cast has.
 pub(super) fn column_type(written: &ast::DataType) -> Result<Type> {
     match (enums::labels(written), written) {
-        (None, _) => data_type(written),
+        (None, _) => serial_type(written).map_or_else(|| data_type(written), Ok),
         (Some(_), ast::DataType::Array(_)) => Ok(Type::Array(freshet_plan::Element::Text)),
         (Some(_), _) => Ok(Type::Text),
     }
@@ -119,7 +124,7 @@ pub(super) fn whole_name(column: &ast::ColumnDef) -> Option<String> {
 
 pub(super) fn unsupported_constraint(constraint: &impl std::fmt::Display) -> Error {
     Error::unsupported(constraint)
-        .hint("A table can have PRIMARY KEY, NOT NULL, DEFAULT, CHECK and GENERATED ALWAYS AS (..).")
+        .hint("A table can have PRIMARY KEY, NOT NULL, DEFAULT, CHECK, GENERATED ALWAYS AS (..) and identity columns.")
 }
 
 pub(super) fn position(columns: &[Column], name: &str) -> Result<usize> {

@@ -27,6 +27,8 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
         "commit" | "end" => ("COMMIT", Control::Commit),
         "rollback" | "abort" if skip(parser, &["to"]) => ("ROLLBACK", Control::RollbackTo(savepoint(parser)?)),
         "rollback" | "abort" => ("ROLLBACK", Control::Rollback),
+        // No constraint can be deferred.
+        "set" if skip(parser, &["constraints"]) => ignored(parser, "SET CONSTRAINTS"),
         "set" => ("SET", Control::Set(set(parser)?)),
         "reset" if skip(parser, &["all"]) => ("RESET", Control::ResetAll),
         "reset" => ("RESET", Control::Set(vec![Assignment { name: setting(parser)?, value: None, is_local: false }])),

@@ -10,6 +10,7 @@ mod directive;
 pub mod event_time;
 mod function;
 mod grant;
+mod identity;
 mod names;
 mod policy;
 mod pools;
@@ -26,7 +27,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-pub use alter::{Action, Alter};
+pub use alter::{Action, Alter, serial_type};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
 pub use function::{Argument, CreateFunction, FunctionStatement, ResultType, parse_body};
@@ -53,7 +54,8 @@ pub enum Syntax {
     SetViewOptions(SetOptions),
     AlterPool(SetOptions),
     Alter(Alter),
-    Truncate(Vec<String>),
+    /// With whether it says `RESTART IDENTITY`.
+    Truncate(Vec<String>, bool),
     /// `ALTER .. RESUME` of the table or materialized view with this name, and whether it has `CASCADE`.
     Resume(RelationKind, String, bool),
     Policy(PolicyStatement),
@@ -82,6 +84,16 @@ pub enum Syntax {
 }
 
 impl Syntax {
+    /// The `RETURNING` of a write.
+    pub fn returning(&self) -> Option<&[ast::SelectItem]> {
+        match self {
+            Self::Insert(insert) => insert.returning.as_deref(),
+            Self::Update(update) => update.returning.as_deref(),
+            Self::Delete(delete) => delete.returning.as_deref(),
+            _ => None,
+        }
+    }
+
     fn tag(&self) -> &'static str {
         match self {
             Self::CreateTable(_) => "CREATE TABLE",
@@ -102,7 +114,7 @@ impl Syntax {
                 RelationKind::MaterializedView => "ALTER MATERIALIZED VIEW",
                 RelationKind::Index => "ALTER INDEX",
             },
-            Self::Truncate(_) => "TRUNCATE TABLE",
+            Self::Truncate(..) => "TRUNCATE TABLE",
             Self::Resume(RelationKind::Table, ..) => "ALTER TABLE",
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Policy(statement) => statement.tag(),
@@ -144,6 +156,7 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
                 tag,
                 control: None,
                 replaces: false,
+                returns: false,
                 parameters,
                 time_zone: Default::default(),
                 search_path: Default::default(),
@@ -161,6 +174,7 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
                     directive: None,
                     control,
                     replaces,
+                    returns: syntax.returning().is_some(),
                     parameters,
                     time_zone: Default::default(),
                     search_path: Default::default(),

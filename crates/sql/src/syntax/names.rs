@@ -117,7 +117,7 @@ impl Names<'_> {
                 create.name = create.name.as_ref().map(|name| self.beside(&create.relation, name)).transpose()?;
             }
             Syntax::Drop(DropRelations { names, .. })
-            | Syntax::Truncate(names)
+            | Syntax::Truncate(names, _)
             | Syntax::Grant(GrantStatement { target: GrantTarget::Relations(names), .. })
             | Syntax::Sink(SinkStatement { action: SinkAction::Create { views: names, .. }, .. }) => {
                 names.iter_mut().try_for_each(resolve)?;

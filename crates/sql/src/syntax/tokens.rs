@@ -196,6 +196,18 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
         if let (Token::Word(word), true) = (&mut token.token, is_name) {
             word.keyword = Keyword::NoKeyword;
         }
+        if token.token == Token::LParen
+            && is_word(back(1), &["identity"])
+            && is_word(back(2), &["as"])
+            && is_word(back(3), &["always", "default"])
+        {
+            let options = rest.by_ref().take_while(|it| it.token != Token::RParen).collect();
+            let respelled = tokenize(&format!("({})", super::identity::respell_options(options)?))?;
+            adapted.extend(respelled.into_iter().map(|new| TokenWithSpan::new(new.token, token.span)));
+            continue;
+        }
+        let overrides = is_word(Some(&token), &["overriding"]) && is_word(ahead.get(1), &["value"]);
+        crate::error::refuse(overrides, "OVERRIDING .. VALUE")?;
         let signed = with_sign_apart(&token.token);
         let respelled = match keyword {
             _ if signed.is_some() => signed.as_deref(),
@@ -229,6 +241,15 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
                 Some("")
             }
             Keyword::FROM if after_parenthesis && is_word(back(2), &["trim"]) => Some(""),
+            // FOR NO KEY UPDATE, FOR KEY SHARE
+            Keyword::NO if is_word(back(1), &["for"]) && is_word(ahead.first(), &["key"]) => Some(""),
+            Keyword::KEY if is_word(back(1), &["for"]) && is_word(ahead.first(), &["update", "share"]) => Some(""),
+            // Every index compares texts by their bytes.
+            _ if is_word(Some(&token), &["text_pattern_ops", "varchar_pattern_ops"])
+                && is_word(tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).nth(1), &["index"]) =>
+            {
+                Some("")
+            }
             Keyword::ASYMMETRIC => Some(""),
             Keyword::ONLY if is_word(back(1), &["from", "join", "update"]) => Some(""),
             _ if is_word(Some(&token), &["isnull"]) && !is_word(back(1), &["as"]) => Some("IS NULL"),

@@ -47,6 +47,7 @@ pub struct Attribute<'a> {
     pub padded_to: Option<u32>,
     pub default: Option<&'a Formula>,
     pub generated: Option<&'a Formula>,
+    pub identity: Option<&'a freshet_plan::Identity>,
 }
 
 /// The number of a table or a view. It stays the same for as long as that exists.
@@ -72,7 +73,8 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
             let padded_to =
                 if let Some(freshet_plan::Declared::Char(length)) = table.declared.get(&at) { *length } else { None };
             let (default, generated) = (table.constraints.defaults.get(&at), table.constraints.generated.get(&at));
-            Attribute { column, number, is_required: table.required.contains(&at), padded_to, default, generated }
+            let (is_required, identity) = (table.required.contains(&at), table.constraints.identities.get(&at));
+            Attribute { column, number, is_required, padded_to, default, generated, identity }
         };
         let (oid, columns) = (oid_of(Relation::Table(*id)), table.live_columns().zip(1..).map(attribute).collect());
         let has_row_security = catalog.is_protected(Relation::Table(*id));
@@ -109,6 +111,7 @@ pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class
                 padded_to: None,
                 default: None,
                 generated: None,
+                identity: None,
             };
             let columns = freshet_plan::visible(&view.columns).iter().zip(1..).map(attribute).collect();
             let has_row_security = catalog.is_protected(Relation::View(*id));

@@ -196,6 +196,10 @@ fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
             attnotnull: attribute.is_required && !matches!(class.kind, Kind::Index { .. }),
             atthasdef: attribute.default.or(attribute.generated).is_some() && matches!(class.kind, Kind::Table(_)),
             attgenerated: if attribute.generated.is_some() { "s" } else { "" },
+            attidentity: match attribute.identity.filter(|_| matches!(class.kind, Kind::Table(_))) {
+                Some(identity) => if identity.is_always { "a" } else { "d" },
+                None => "",
+            },
             attcollation: collation(known_type(ty)),
         ]
     })

@@ -49,7 +49,8 @@ columns: SELECT current_database() AS table_catalog, relnamespace::regnamespace:
         CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 WHEN typname ~ '^int\d' THEN 0 END AS numeric_scale,
         CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
         current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name, attnum AS dtd_identifier,
-        'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle,
+        'NO' AS is_self_referencing, CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END AS is_identity, 'NO' AS identity_cycle,
+        CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END AS identity_generation,
         CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END AS is_generated,
         CASE attgenerated WHEN '' THEN adbin END AS column_default, CASE attgenerated WHEN 's' THEN adbin END AS generation_expression,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable

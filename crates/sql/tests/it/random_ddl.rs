@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 
 const NAMES: [&str; 6] = ["a", "a__dbt_tmp", "b", "s.a", "s.b", "t.a"];
 /// `X` and `Y` stand for names.
-const STATEMENTS: [&str; 31] = [
+const STATEMENTS: [&str; 36] = [
     "CREATE TABLE X (id INT PRIMARY KEY, owner TEXT)",
     "CREATE TABLE X (id INT, owner TEXT) WITH (retention = '1 day')",
     "CREATE OR REPLACE VIEW X AS SELECT id, owner FROM Y",
@@ -30,6 +30,11 @@ const STATEMENTS: [&str; 31] = [
     "ALTER TABLE X RENAME TO z; ALTER TABLE Y RENAME TO X; ALTER TABLE z RENAME TO Y",
     "ALTER TABLE X ADD note TEXT",
     "ALTER TABLE X DROP note",
+    "ALTER TABLE X ADD number SERIAL",
+    "ALTER TABLE X ALTER id TYPE BIGINT",
+    "ALTER TABLE X ALTER owner SET NOT NULL",
+    "ALTER TABLE X ALTER owner DROP NOT NULL",
+    "ALTER TABLE X RENAME owner TO z; ALTER TABLE X RENAME z TO owner",
     "TRUNCATE X",
     "ALTER SCHEMA s SWAP WITH t",
     "ALTER TABLE X SET SCHEMA s",
@@ -156,7 +161,8 @@ fn ddl_never_lifts_row_security_or_drops_history_unasked() {
                 && !view.sql.starts_with("TABLE")
             {
                 let kind = if view.materialized.is_some() { "MATERIALIZED VIEW" } else { "VIEW" };
-                let again = format!("CREATE OR REPLACE {kind} {} AS {}", view.name, view.sql);
+                let columns = format!("({})", view.definition.column_names.join(", ")).replace("()", "");
+                let again = format!("CREATE OR REPLACE {kind} {} {columns} AS {}", view.name, view.sql);
                 let (same, is_at_stake) = apply(&new, &again).unwrap_or_else(|| panic!("seed {seed}: {again}"));
                 // A view without history gets a new plan if one of its tables has been widened.
                 let is_widened =
