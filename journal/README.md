@@ -1119,3 +1119,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5341](5341-a-scan-keeps-only-what-passes.md) A shared scan keeps only the rows that pass a query's whole condition
 - [5190](5190-where-the-time-goes-on-300-cores.md) Where the time goes on 300 cores
 - [5342](5342-ids-are-producer-sequences-and-migrations-are-transactions.md) Ids are producers' sequences, and migrations are transactions
+- [5343](5343-runs-of-row-writes-are-bound-but-not-planned.md) A run of writes to single rows is bound, but not planned

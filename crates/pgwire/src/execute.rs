@@ -96,7 +96,7 @@ impl Portal {
         self.tag == "COPY"
     }
 
-    fn statement(&self) -> Option<&Statement> {
+    pub fn statement(&self) -> Option<&Statement> {
         if let State::Bound(statement, _) = &self.state { Some(statement) } else { None }
     }
 

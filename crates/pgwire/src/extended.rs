@@ -4,10 +4,13 @@
 
 use freshet_gateway::{Error, hold_text};
 use freshet_plan::Column;
-use freshet_sql::{Description, Directive, Statement};
+use freshet_scalar::Zone;
+use freshet_sql::{Description, Directive, Parameter, Statement};
+use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
-    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
+    TARGET_TYPE_BYTE_STATEMENT,
 };
 
 use super::connection::{Connection, unless_cancelled};
@@ -21,6 +24,8 @@ use super::{refusal, values};
 const PREPARED_BYTES_MAX: usize = 10 * 1024 * 1024;
 /// Larger parameters are parsed on a statement's thread, since that would hold up the threads that serve sockets.
 const INLINE_PARAMETER_BYTES_MAX: usize = 16 * 1024;
+/// The most bytes of requests that are looked at before their turns, and of their statements' text.
+const AHEAD_BYTES_MAX: usize = 256 * 1024;
 
 pub struct Prepared {
     /// `None` for an empty query string.
@@ -36,6 +41,49 @@ impl Prepared {
     pub fn size(&self) -> usize {
         1024 + self.statement.as_ref().map_or(0, |statement| statement.sql().len()) + 8 * self.oids.len()
     }
+
+    /// How many parameters it takes.
+    fn wanted(&self) -> usize {
+        self.statement.as_ref().map_or(0, Statement::parameters).max(self.declared.len())
+    }
+
+    fn lacks_types_for(&self, bind: &Bind) -> bool {
+        let lacks_type =
+            |at| is_binary(&bind.parameter_format_codes, at) && self.oids.get(at).is_none_or(|oid| *oid == 0);
+        (0..bind.parameters.len()).any(lacks_type)
+    }
+
+    fn parser_of(&self, bind: &Bind, zone: Zone) -> impl FnOnce() -> freshet_gateway::Result<Vec<Parameter>> + use<> {
+        let read = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
+            let ty = self.oids.get(at).copied().and_then(freshet_scalar::oid::type_of);
+            (
+                bytes.clone(),
+                ty,
+                self.declared.get(at).copied().unwrap_or(0),
+                is_binary(&bind.parameter_format_codes, at),
+            )
+        };
+        let given: Vec<_> = bind.parameters.iter().enumerate().map(read).collect();
+        move || {
+            let parameters = given.iter().map(|(bytes, ty, oid, binary)| {
+                Ok(values::parameter(bytes.as_deref(), *ty, *binary, &zone)?.declared_as(*oid))
+            });
+            parameters.collect()
+        }
+    }
+
+    /// What this request will bind, unless that fails or takes long to tell.
+    fn foresee(&self, bind: &Bind, zone: Zone) -> Option<(Statement, Vec<Parameter>)> {
+        let is_plain = bind.parameters.len() == self.wanted()
+            && !self.lacks_types_for(bind)
+            && parameter_bytes(bind) <= INLINE_PARAMETER_BYTES_MAX;
+        let statement = self.statement.as_ref().filter(|_| is_plain)?;
+        Some((statement.clone(), self.parser_of(bind, zone)().ok()?))
+    }
+}
+
+fn parameter_bytes(bind: &Bind) -> usize {
+    bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum()
 }
 
 fn no_such_statement(name: &str) -> Error {
@@ -72,35 +120,21 @@ impl Connection {
     }
 
     pub async fn bind(&mut self, bind: Bind) -> Result<()> {
-        let name = bind.statement_name.unwrap_or_default();
-        let binary = |at| is_binary(&bind.parameter_format_codes, at);
+        let name = bind.statement_name.clone().unwrap_or_default();
         let prepared = self.prepared.get(&name).ok_or_else(|| no_such_statement(&name))?;
-        let (given, wanted) = (
-            bind.parameters.len(),
-            prepared.statement.as_ref().map_or(0, Statement::parameters).max(prepared.declared.len()),
-        );
+        let (given, wanted) = (bind.parameters.len(), prepared.wanted());
         if given != wanted {
             let message = format!(
                 "bind message supplies {given} parameters, but prepared statement \"{name}\" requires {wanted}"
             );
             return Err(refusal("08P01", message).hint("Give one value for each of $1 to the highest $n.").into());
         }
-        if (0..bind.parameters.len()).any(|at| binary(at) && prepared.oids.get(at).is_none_or(|oid| *oid == 0)) {
+        if prepared.lacks_types_for(&bind) {
             self.infer(&name).await?;
         }
-        let (prepared, zone) = (&self.prepared[&name], self.session.settings.time_zone());
-        let read = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
-            let ty = prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of);
-            (bytes.clone(), ty, prepared.declared.get(at).copied().unwrap_or(0), binary(at))
-        };
-        let given: Vec<_> = bind.parameters.iter().enumerate().map(read).collect();
-        let parse = move || {
-            let parameters = given.iter().map(|(bytes, ty, oid, binary)| {
-                Ok(values::parameter(bytes.as_deref(), *ty, *binary, &zone)?.declared_as(*oid))
-            });
-            parameters.collect::<freshet_gateway::Result<Vec<_>>>()
-        };
-        let bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let prepared = &self.prepared[&name];
+        let parse = prepared.parser_of(&bind, self.session.settings.time_zone());
+        let bytes = parameter_bytes(&bind);
         let parameters =
             if bytes <= INLINE_PARAMETER_BYTES_MAX { parse()? } else { self.session.start()?.compute(parse).await? };
         let mut portal = match &prepared.statement {
@@ -178,6 +212,9 @@ impl Connection {
             let is_last = self.wire.is_sync_next(portal.changes_something() && !portal.is_copy()).await?;
             self.session.expect_more(!is_last);
         }
+        if matches!(self.wire.next_request(), Some((b'B' | b'H', _))) {
+            Box::pin(self.run_ahead(&portal)).await?;
+        }
         let is_pipelined = portal.is_insert()
             && !portal.has_returning()
             && matches!(self.wire.next_without_flush(), Some((b'P' | b'B', _)));
@@ -187,6 +224,38 @@ impl Connection {
         outcome?;
         self.portals.insert(name, portal);
         Ok(())
+    }
+
+    /// Shows the session this portal's statement, and those that the requests which have arrived will execute after it.
+    async fn run_ahead(&mut self, portal: &Portal) -> Result<()> {
+        let State::Bound(statement, parameters) = &portal.state else { return Ok(()) };
+        let (reach, mut claim) = (self.session.reach_from(statement), self.front.gateway.memory.text.claim());
+        if reach == 0 || hold_text(&mut claim, 2 * AHEAD_BYTES_MAX).is_err() {
+            return Ok(());
+        }
+        let (mut statements, mut bound, mut bytes) = (vec![(statement.clone(), parameters.clone())], None, 0);
+        for request in self.wire.peek(AHEAD_BYTES_MAX) {
+            match request {
+                _ if statements.len() == reach || bytes > AHEAD_BYTES_MAX => break,
+                Request::Bind(bind) if bind.portal_name.is_none() && bound.is_none() => {
+                    let prepared = self.prepared.get(bind.statement_name.as_deref().unwrap_or_default());
+                    let Some(it) = prepared.and_then(|it| it.foresee(&bind, self.session.settings.time_zone())) else {
+                        break;
+                    };
+                    bytes += it.0.sql().len();
+                    bound = Some(it);
+                }
+                Request::Execute(Execute { name: None, .. }) if bound.is_some() => statements.extend(bound.take()),
+                Request::Describe(Describe { target_type: TARGET_TYPE_BYTE_PORTAL, name: None, .. })
+                    if bound.is_some() => {}
+                Request::Flush(_) => {}
+                _ => break,
+            }
+        }
+        if std::mem::take(&mut self.wire.has_news) {
+            self.session.note_arrival();
+        }
+        unless_cancelled(&self.cancel, &mut self.wire, self.session.run_ahead(statements.into_iter())).await
     }
 
     /// Ends a run of inserts whose lookups were put off, unless the request with this `outcome` has succeeded and the next

@@ -5,6 +5,7 @@ use std::io;
 use bytes::BytesMut;
 use freshet_gateway::{Error, hold_text};
 use freshet_limits::Budget;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use pgwire::messages::response::ErrorResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
@@ -152,6 +153,16 @@ impl Wire {
     /// The same, if replies can still be held back.
     pub fn next_without_flush(&self) -> Option<(u8, &[u8])> {
         self.next_request().filter(|_| self.outbound.len() < PIECE_BYTES / 2)
+    }
+
+    /// Takes in what has arrived, up to about so many bytes, and gives the requests in it without consuming them.
+    pub fn peek(&mut self, bytes: usize) -> impl Iterator<Item = Request> + Send {
+        while self.inbound.len() < bytes {
+            self.inbound.reserve(PIECE_BYTES);
+            let Some(Ok(1..)) = self.read().now_or_never() else { break };
+        }
+        let (mut rest, stage) = (BytesMut::from(&self.inbound[..self.inbound.len().min(bytes)]), &self.stage);
+        std::iter::from_fn(move || Request::decode(&mut rest, stage).ok()?)
     }
 
     /// Where the next reply begins, among all bytes for this client.

@@ -23,6 +23,7 @@ mod lookups;
 mod operations;
 mod orms;
 mod parquet;
+mod pipelines;
 mod policies;
 mod pools;
 mod producers;

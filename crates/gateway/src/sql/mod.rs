@@ -29,6 +29,7 @@ mod returning;
 mod rewrite;
 mod rights;
 mod rows;
+mod run_ahead;
 mod scan;
 mod schema;
 mod script;
@@ -195,6 +196,9 @@ impl Session {
     pub async fn run(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         self.check_not_failed(Some(statement))?;
         self.footprint = Default::default();
+        if let Some(rows) = self.transaction.ahead.counts.pop_front() {
+            return Ok(self.done(rows));
+        }
         // As in PostgreSQL, `statement_timeout` does not cut a commit short.
         if let Some(control) = statement.control() {
             self.grant.is_valid()?;

@@ -24,6 +24,8 @@ impl Session {
     /// Without this call, it takes the next statement for the request's last.
     pub async fn look_ahead(&mut self, rest: &[Statement]) -> Result<()> {
         self.is_last = rest.len() == 1 || rest.iter().all(Statement::is_ddl);
+        let reach = self.reach_from(&rest[0]);
+        Box::pin(self.run_ahead(rest.iter().take(reach).map(|it| (it.clone(), Vec::new())))).await?;
         let is_implicit = !self.settings.is_in_transaction() && !self.transaction.is_empty();
         if !is_implicit || !rest.iter().all(only_reads) {
             return Ok(());

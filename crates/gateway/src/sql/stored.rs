@@ -22,7 +22,7 @@ use crate::ingest::encode_keys;
 use crate::{Error, Kind, Result};
 
 /// The most combinations of values that one lookup asks for. A lookup for many more would become a scan.
-const KEYS_PER_LOOKUP: usize = 4096;
+pub(super) const KEYS_PER_LOOKUP: usize = 4096;
 /// Keys that would need more lookups than this are found by one scan of the table.
 const LOOKUPS_MAX: usize = 64;
 const LOOKUPS_AT_ONCE: usize = 4;
@@ -110,7 +110,7 @@ impl Running {
 }
 
 /// Queries that together find all rows of these keys, and maybe others.
-fn queries(id: TableId, table: &Table, keys: &KeySet) -> Vec<Select> {
+pub(super) fn queries(id: TableId, table: &Table, keys: &KeySet) -> Vec<Select> {
     let (types, key) = (types_of(table), table.key.as_deref().unwrap_or_default());
     let key_types: Vec<_> = key.iter().map(|at| types[*at]).collect();
     let all = Plan { op: Op::Table(id), inputs: Vec::new(), types: types.clone() };

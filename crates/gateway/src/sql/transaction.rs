@@ -24,7 +24,7 @@ use super::select::sources;
 use super::stored::{KeySet, Stored, keys_of, types_of, would_erase};
 use super::timed::ChosenBy;
 use super::unique::{Found, Spares, has_stamped_keys};
-use super::write::{reads_its_target, relations_read, tables_behind};
+use super::write::{Computed, reads_its_target, relations_read, tables_behind};
 use super::{Outcome, Running, Session};
 use crate::ingest::{check_target, encode_keys};
 use crate::{Error, Kind, Result};
@@ -44,6 +44,7 @@ pub(super) struct Transaction {
     pub ddl: Option<Ddl>,
     /// Oldest first.
     pub put_off: Vec<PutOff>,
+    pub ahead: super::run_ahead::Ahead,
     /// See [`super::now`].
     pub now: Option<Timestamp>,
     pub copied: BTreeMap<TableId, ChosenBy>,
@@ -102,6 +103,7 @@ impl Transaction {
             }
         }
         self.put_off.retain(|it| it.step < changes);
+        self.ahead = Default::default();
         self.ddl.take_if(|ddl| ddl.runs.is_empty());
         self.is_failed = false;
     }
@@ -294,24 +296,35 @@ impl Session {
             self.sync().await?;
         }
         let _keeper = self.keep_for_expiry(table);
-        let mut rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
+        let rows = self.compute(running, schema, (&write, given), self.min_epoch).await?;
+        self.add_rows(running, schema, &write, rows).await
+    }
+
+    pub(super) async fn add_rows(
+        &mut self,
+        running: &Running,
+        schema: &Schema,
+        write: &Write,
+        mut rows: Computed,
+    ) -> Result<Written> {
+        let (id, table) = (write.table, &schema.catalog().tables[&write.table]);
         let mut written =
             Written { epoch: self.readable_from(self.min_epoch), rows: 0, returned: rows.returned.take() };
-        for source in tables_behind(&schema.stored.catalog, relations_read(&write)) {
+        for source in tables_behind(&schema.stored.catalog, relations_read(write)) {
             self.note_source(schema, source, rows.epoch);
         }
-        self.check_copied_in_time(schema, &write, rows.epoch)?;
+        self.check_copied_in_time(schema, write, rows.epoch)?;
         if rows.batches.iter().all(Batch::is_empty) {
             return Ok(written);
         }
-        let expectations = match Spares::of(table, &write) {
+        let expectations = match Spares::of(table, write) {
             _ if table.key.is_none() => None,
-            Spares::AllRows => self.expect_new_keys(running, schema, &write, &rows.batches).await?,
+            Spares::AllRows => self.expect_new_keys(running, schema, write, &rows.batches).await?,
             spares => {
                 if spares == Spares::OwnRows {
                     self.new_keys(running, schema, (id, &rows.batches), spares).await?;
                 }
-                self.expectations(running, schema, &write, (&rows.batches, rows.epoch)).await?
+                self.expectations(running, schema, write, (&rows.batches, rows.epoch)).await?
             }
         };
 

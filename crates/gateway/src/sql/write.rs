@@ -278,7 +278,11 @@ pub(super) fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
 }
 
 /// Computes the `random` defaults and the generated columns of rows, and gives the error for the first that fails a check.
-fn complete(table: &Table, (random, now): (&[usize], Timestamp), batches: &mut [Batch]) -> Result<Option<Error>> {
+pub(super) fn complete(
+    table: &Table,
+    (random, now): (&[usize], Timestamp),
+    batches: &mut [Batch],
+) -> Result<Option<Error>> {
     let refusal = |violation| refusal(table, violation);
     let mut failed_check = None;
     for batch in batches {

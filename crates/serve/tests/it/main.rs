@@ -23,6 +23,7 @@ mod now;
 mod old_batches;
 mod one_off;
 mod orms;
+mod pipelines;
 mod portals;
 mod postgres;
 mod reads;
