@@ -44,6 +44,7 @@ nav:
       - docs/how-to/time.md
       - docs/how-to/bad-data.md
       - docs/how-to/changes.md
+      - docs/how-to/orms.md
       - docs/how-to/schemas.md
       - docs/how-to/dbt.md
       - docs/how-to/security.md
