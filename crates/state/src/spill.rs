@@ -125,7 +125,7 @@ impl State {
 
     /// Their share of the shards' memory. All vnodes have about as much slack, so their sizes tell.
     pub(crate) fn share_of_copies(&self) -> f64 {
-        let size = |vnode: Vnode| self.vnodes.sizes[vnode.index()].get();
+        let size = |vnode: Vnode| self.borrowers.size(&self.vnodes.sizes, vnode);
         match self.copies.iter().copied().filter(|vnode| !self.vnodes.owned[vnode.index()]).map(size).sum::<usize>() {
             0 => 0.0,
             copied => copied as f64 / Vnode::all().map(size).sum::<usize>() as f64,
@@ -213,7 +213,7 @@ impl State {
     pub fn balance_memory(&mut self, other_bytes: u64) -> Memory {
         let survey = self.survey(other_bytes);
         let left = self.share(CACHED_PERCENT).saturating_sub(survey.pinned_bytes);
-        let of_operators: usize = self.vnodes.operator_caches.get_mut().values().sum();
+        let of_operators: usize = self.vnodes.operator_caches.lock().values().sum();
         let room = left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize;
         self.vnodes.disk.limit_caches(room.saturating_sub(of_operators));
         let can_be_freed = self.excess(&survey) + survey.journal_bytes;

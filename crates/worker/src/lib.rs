@@ -30,6 +30,7 @@ mod rates;
 mod seats;
 mod shelf;
 mod spilling;
+mod stages;
 mod store_probe;
 #[cfg(test)]
 mod tests_of_holdings;

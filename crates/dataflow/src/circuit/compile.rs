@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use freshet_kernel::Kernels;
@@ -23,6 +23,7 @@ use super::{
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
 use crate::circuit::Scope;
+use crate::claimed::Claimed;
 use crate::expiring::ExpiringTable;
 use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
@@ -47,6 +48,8 @@ struct Compiler<'a> {
     /// As [`reuse::readers`].
     readers: HashMap<NodeId, u64>,
     spares: Spares,
+    /// As [`Scope::is_shared`].
+    is_shared: bool,
     /// The nodes that only name a relation, and where its changes appear.
     aliases: HashMap<NodeId, (Source, Port)>,
     /// For the nodes that were planned before their table got more columns: where just their own columns appear.
@@ -109,6 +112,7 @@ impl Circuit {
             restored,
             readers: reuse::readers(graph, &nodes),
             spares,
+            is_shared: scope.is_shared,
             aliases: HashMap::default(),
             trimmed: HashMap::default(),
         };
@@ -192,8 +196,11 @@ impl Compiler<'_> {
             Task::Sink(view) => {
                 let layout = IndexLayout::of(self.catalog, Source::View(view));
                 let placement = self.catalog.placement(Source::View(view));
-                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)).as_deref(), layout, placement);
-                let sink = self.add(node_of(self.catalog, Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
+                let (types, key) = (self.types(inputs[0]), self.key(Source::View(view)));
+                let bag = |layout| Role::Bag(Bag::new(types, key.as_deref(), layout, placement));
+                let (sender, bag) = (self.is_shared.then(|| Claimed::new(bag(layout.clone()))), bag(layout));
+                let sink = self.add(node_of(self.catalog, Source::View(view)), bag, deeper, inputs, &[]);
+                self.circuit.vertices[sink].sender = sender;
                 self.circuit.vertices[sink].view = Some(view);
                 self.circuit.vertices[sink].history = self.catalog.views[&view].index.is_none().then_some(view);
                 self.circuit.sinks.insert(view, sink);
@@ -222,6 +229,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                     concerns: self.kernels.first_concern(id, *stream),
                 });
                 let known: Vec<_> = known.collect();
+                let sender = self.sender(id, node, &known);
                 let of_kernel = self.kernels.build(id, &known, &|stream| self.read.contains(&stream));
                 let origin = |readers| Origin { readers, node: Arc::clone(node), inputs: known.clone() };
                 let origin = self.readers.get(&id).map(|readers| origin(*readers));
@@ -248,6 +256,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 let narrowing =
                     narrowed.and_then(|it| self.circuit.narrowings.get(&it)).filter(|_| !self.restored.contains(&id));
                 self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
+                self.circuit.vertices[vertex].sender = sender.map(Claimed::new);
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;
                 // Its errors need a deeper stage to be added up in, even while it is being built and no sink reads it.
@@ -255,6 +264,28 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 stages.resize(stages.len().max(stage + 2), Operators::default());
             }
         }
+    }
+
+    /// As [`Vertex::sender`]. A join's halves share its hot keys, and those of a star the rows that it holds.
+    fn sender(&mut self, id: NodeId, node: &Node, known: &[Input]) -> Option<Role> {
+        let sends_apart = matches!(
+            node.task,
+            Task::Totals(_)
+                | Task::Facts(_)
+                | Task::Dimension(_)
+                | Task::Kernel(_)
+                | Task::Shortlist(_)
+                | Task::Op(Op::TopN(_) | Op::Window(_))
+        );
+        if !self.is_shared || !sends_apart {
+            return None;
+        }
+        let of_kernel = self.kernels.build(id, known, &|stream| self.read.contains(&stream));
+        let Built::Stateful(mut operator) = of_kernel.unwrap_or_else(|| freshet_operators::build(node, known)) else {
+            unreachable!("these tasks have state")
+        };
+        operator.place(self.graph.placed_as(id));
+        Some(Role::Stateful(operator))
     }
 
     /// Puts a filter before each input of a join that is narrowed, and returns the ports that the join is to read.
@@ -350,7 +381,10 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
             history: None,
             owner: None,
             kind: Kind::Other,
-            role: role.into(),
+            has_state: matches!(role, Role::Stateful(_) | Role::Bag(_)),
+            role: Claimed::new(role),
+            sender: None,
+            reach: OnceLock::new(),
         });
         vertex
     }
