@@ -150,6 +150,8 @@ pub struct Builder {
     pub usual_latency: Duration,
     /// The last epoch that fed anything, until it has been computed.
     feeding: Option<(Epoch, Instant)>,
+    /// The rows of the last step that was timed, and how long its epoch took.
+    timed_step: Option<(u64, Duration)>,
     /// When a step last had anything, or else when this leader made the first.
     fed: Option<Instant>,
     /// The newest epoch whose step had any rows, until it has been computed.
@@ -167,6 +169,14 @@ pub struct Builder {
     pub state_bytes: u64,
     /// As [`Builders::lent_bytes`].
     lent_bytes: Option<u64>,
+}
+
+/// How long a step without rows would take, by a line through the rows and times of two steps. `None` if their sizes are alike.
+fn fixed_time(mut steps: [(u64, Duration); 2]) -> Option<Duration> {
+    steps.sort_unstable();
+    let [(few, of_few), (many, of_many)] = steps;
+    let of_rows = || of_many.saturating_sub(of_few).mul_f64(few as f64 / (many - few) as f64);
+    (2 * many > 3 * few).then(|| of_few.min(of_many).saturating_sub(of_rows()))
 }
 
 /// What a step still has room for.
@@ -295,13 +305,30 @@ impl Builder {
     }
 
     /// Sizes the next step by how long the last one took.
+    ///
+    /// Where each step costs as much as all that has been built, as with `rank()`, smaller steps are no quicker and only make the
+    /// build quadratic. So steps grow while most of their time is such a fixed cost.
     pub fn observe(&mut self, now: Instant, computed: Epoch) {
         self.uncomputed.take_if(|epoch| *epoch <= computed);
         if let Some((_, sealed)) = self.feeding.take_if(|(epoch, _)| *epoch <= computed) {
+            let (rows, time) = (self.step_rows, now - sealed);
+            let earlier = self.timed_step.replace((rows, time));
+            // In a cluster that was overloaded before the build, the fixed cost is that of its queue.
+            let fixed = earlier.filter(|_| self.usual_latency <= USUAL_LATENCY_MAX);
+            let fixed = fixed.and_then(|earlier| fixed_time([earlier, (rows, time)]));
             let wanted = self.usual_latency.min(USUAL_LATENCY_MAX) + STEP_TIME;
-            let factor = wanted.div_duration_f64(now - sealed).clamp(0.5, 2.0);
+            let factor = match fixed {
+                Some(fixed) if fixed > wanted && 2 * fixed > time => 2.0,
+                // Two steps of one size can't tell.
+                None if rows <= self.least_rows() && time > wanted && self.usual_latency <= USUAL_LATENCY_MAX => 2.0,
+                _ => wanted.div_duration_f64(time).clamp(0.5, 2.0),
+            };
             self.step_rows = ((self.step_rows as f64 * factor) as u64).max(STEP_ROWS_MIN);
         }
+    }
+
+    fn least_rows(&self) -> u64 {
+        STEP_ROWS_MIN.max(self.workers * STEP_ROWS_PER_WORKER_MIN)
     }
 
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
@@ -333,7 +360,7 @@ impl Builder {
             if self.usual_latency > USUAL_LATENCY_MAX {
                 self.step_rows = self.step_rows.max(arrived);
             }
-            self.step_rows = self.step_rows.max(self.workers * STEP_ROWS_PER_WORKER_MIN);
+            self.step_rows = self.step_rows.max(self.least_rows());
             self.step_rows = self.step_rows.min(self.rows_that_fit.unwrap_or(u64::MAX));
             let mut room = Room { rows: self.step_rows, bytes: self.bytes_that_fit.unwrap_or(u64::MAX) };
             // Keyed tables go first: a small one fed last would meet all the history that joins it in a single epoch.
@@ -422,6 +449,34 @@ mod tests {
             builder.observe(sealed + latency + Duration::from_micros(2 * builder.step_rows), Epoch(1));
         }
         builder.step_rows
+    }
+
+    /// The time of a build of a million rows and that of its longest step, if a step takes so many µs for its rows and those before.
+    fn build_times(micros: impl Fn(u64, u64) -> u64) -> (Duration, Duration) {
+        let (mut builder, sealed) = (Builder { step_rows: FIRST_STEP_ROWS, ..Builder::default() }, Instant::now());
+        let (mut built, mut times) = (0, Vec::new());
+        while built < 1_000_000 {
+            let time = Duration::from_micros(micros(builder.step_rows, built));
+            times.push(time);
+            (built, builder.feeding) = (built + builder.step_rows, Some((Epoch(1), sealed)));
+            builder.observe(sealed + time, Epoch(1));
+        }
+        (times.iter().sum(), times.into_iter().max().unwrap())
+    }
+
+    #[test]
+    fn backfill_ranks_all_rows_in_every_step_only_a_few_times() {
+        for of_built in [1, 5, 50] {
+            let at_once = Duration::from_secs(of_built);
+            let (all, longest) = build_times(|rows, built| of_built * (rows + built));
+            assert!(all < 12 * at_once && longest < 3 * at_once, "{all:?} and {longest:?} for {at_once:?}");
+        }
+    }
+
+    #[test]
+    fn steps_stay_small_where_each_row_is_costly() {
+        let (_, longest) = build_times(|rows, built| if built == 0 { 1_000_000 } else { 500 * rows });
+        assert!(longest <= Duration::from_micros(500 * FIRST_STEP_ROWS / 2), "{longest:?}");
     }
 
     #[test]
