@@ -1,5 +1,6 @@
 mod blame;
 mod changes;
+mod clock_terms;
 mod courier;
 mod courier_kernels;
 mod coverage;

@@ -1,6 +1,6 @@
 //! Binds function calls: decides which kind of function a name refers to, and handles those with a syntax of their own.
 
-use freshet_plan::{Comparison, Declared, Expr, Op, Type};
+use freshet_plan::{Comparison, Declared, Expr, ExprKind, Function, Op, Type, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast::{
     self, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
@@ -311,6 +311,9 @@ impl Binder<'_> {
         let points = scalar::unify(points)?;
         // If one end of a period is NULL, the period starts at the other, and its end is unknown.
         let ordered = |pair: &[Expr]| -> Result<_> {
+            if never_precedes(&pair[1], &pair[0]) {
+                return Ok((pair[0].clone(), pair[1].clone()));
+            }
             let is_whole = and(pair.iter().cloned().map(is_not_null).collect());
             let end = if_else(is_whole, scalar::resolve("greatest", pair.to_vec())?, null(pair[0].ty));
             Ok((scalar::resolve("least", pair.to_vec())?, end))
@@ -386,4 +389,18 @@ fn did_you_mean(name: &str) -> Option<String> {
 
 fn present<'a>(args: impl IntoIterator<Item = Option<&'a Box<ast::Expr>>>) -> Vec<&'a ast::Expr> {
     args.into_iter().flatten().map(Box::as_ref).collect()
+}
+
+/// Whether `end` is `start`, or `start` plus a constant that is not negative. A join can then keep such periods in one order.
+fn never_precedes(end: &Expr, start: &Expr) -> bool {
+    let is_forward = |span: &Expr| {
+        matches!(
+            scalar::fold(span.clone()).kind,
+            ExprKind::Literal(Value::Interval { months: 0.., days: 0.., micros: 0.. })
+        )
+    };
+    // A time of day wraps around at midnight.
+    let is_later =
+        matches!(&end.kind, ExprKind::Call(Function::Add, args) if args[0] == *start && is_forward(&args[1]));
+    end == start || is_later && end.ty != Type::Time
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use freshet_plan::{Aggregate, Expr, Join, JoinKey, JoinKind, Op, Plan, Type};
 use freshet_scalar::fold;
 
+use super::clock_terms::solve_for_now;
 use super::differences::separate;
 use super::predicates::{conjuncts, normalize};
 use crate::limits::INLINED_NODES_MAX;
@@ -135,6 +136,7 @@ impl Lowered {
             separated.flat_map(|it| it.conjuncts().into_iter().cloned().collect::<Vec<_>>()).collect();
         let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
         if is_filter && right.plan.op == Op::Now {
+            on = on.iter().map(|conjunct| solve_for_now(conjunct, &left_ids, &ids_of(&right.plan))).collect();
             right.plan = project(right.plan, extract_bounds(&mut on, width));
         }
 

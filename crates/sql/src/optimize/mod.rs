@@ -4,6 +4,7 @@
 mod alternatives;
 mod as_of;
 mod clock_tables;
+mod clock_terms;
 mod closing;
 mod constants;
 mod decorrelate;

@@ -5,12 +5,12 @@
 //! for `numeric`s whose size is known, and not for integers, floats, products or quotients. [`super::differences`] does the
 //! same for times.
 
-use freshet_plan::{AggregateFunction, Expr, ExprKind, Function, JoinKind, Op, Type};
+use freshet_plan::{AggregateFunction, Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
 use freshet_scalar::{binary, can_fail, cast, whole_digits};
 
 use super::push_down::over_source;
-use crate::rel::Rel;
 use crate::rel::exprs::{as_across, compare, integer, reads_any, replace};
+use crate::rel::{Ids, Rel};
 
 pub fn solve_comparisons(rel: Rel) -> Rel {
     let rel = rel.map_inputs(solve_comparisons);
@@ -25,9 +25,9 @@ pub fn solve_comparisons(rel: Rel) -> Rel {
 }
 
 /// A term of a sum.
-struct Term<'a> {
-    expr: &'a Expr,
-    is_added: bool,
+pub struct Term<'a> {
+    pub expr: &'a Expr,
+    pub is_added: bool,
 }
 
 fn solved(conjunct: &Expr, join: &Rel) -> Option<Expr> {
@@ -36,22 +36,37 @@ fn solved(conjunct: &Expr, join: &Rel) -> Option<Expr> {
     if !sides[0].ty.is_numeric() || as_across(conjunct, &left, &right).is_some() {
         return None;
     }
-    let all = terms(&sides[0], true).into_iter().chain(terms(&sides[1], false));
-    let (steady, moving): (Vec<_>, Vec<_>) = all.partition(|term| reads_any(term.expr, &left));
-    let is_added = steady.first()?.is_added;
-    let comparison = if is_added { *comparison } else { comparison.flipped() };
-    let solved = compare(sum(&steady, is_added)?, comparison, sum(&moving, !is_added)?);
-    let is_small = |term: &Term| sized(term.expr, join).is_some_and(|it| whole_digits(&it).is_some());
-    (steady.iter().chain(&moving).all(is_small) && as_across(&solved, &left, &right).is_some()).then_some(solved)
+    let is_small = |term: &Expr| sized(term, join).is_some_and(|it| whole_digits(&it).is_some());
+    let solved = solved_sum(sides, *comparison, &left, |ty| ty.is_numeric(), is_small)?;
+    as_across(&solved, &left, &right).is_some().then_some(solved)
 }
 
-fn terms(expr: &Expr, is_added: bool) -> Vec<Term<'_>> {
+/// The comparison of two sums, with all terms that read the `left` columns on its left, and the others on its right. Only sums of
+/// the types that are `opened` are taken apart. `None` unless all terms `may_move`.
+pub fn solved_sum(
+    sides: &[Expr],
+    comparison: Comparison,
+    left: &Ids,
+    opened: fn(Type) -> bool,
+    may_move: impl Fn(&Expr) -> bool,
+) -> Option<Expr> {
+    let all = terms(&sides[0], true, opened).into_iter().chain(terms(&sides[1], false, opened));
+    let (steady, moving): (Vec<_>, Vec<_>) = all.partition(|term| reads_any(term.expr, left));
+    let is_added = steady.first()?.is_added;
+    let comparison = if is_added { comparison } else { comparison.flipped() };
+    let solved = compare(sum(&steady, is_added)?, comparison, sum(&moving, !is_added)?);
+    steady.iter().chain(&moving).all(|term| may_move(term.expr)).then_some(solved)
+}
+
+fn terms(expr: &Expr, is_added: bool, opened: fn(Type) -> bool) -> Vec<Term<'_>> {
     match &expr.kind {
-        ExprKind::Call(function @ (Function::Add | Function::Subtract), args) if expr.ty.is_numeric() => {
+        ExprKind::Call(function @ (Function::Add | Function::Subtract), args)
+            if opened(expr.ty) && args.iter().all(|arg| opened(arg.ty) || expr.ty.is_numeric()) =>
+        {
             let signs = [is_added, is_added == (*function == Function::Add)];
-            args.iter().zip(signs).flat_map(|(arg, is_added)| terms(arg, is_added)).collect()
+            args.iter().zip(signs).flat_map(|(arg, is_added)| terms(arg, is_added, opened)).collect()
         }
-        ExprKind::Call(Function::Cast, args) if is_exact_cast(expr, &args[0]) => terms(&args[0], is_added),
+        ExprKind::Call(Function::Cast, args) if is_exact_cast(expr, &args[0]) => terms(&args[0], is_added, opened),
         _ => vec![Term { expr, is_added }],
     }
 }

@@ -1,0 +1,80 @@
+//! Filters in which `now()` and a row's values are mixed on one side of a comparison.
+
+use std::time::Duration;
+
+use freshet_dataflow::local::Local;
+use freshet_plan::Value;
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation;
+use freshet_scalar::calendar::MINUTE;
+
+use crate::Sql;
+
+const CONDITIONS: [&str; 16] = [
+    "(at, at + INTERVAL '1 hour') OVERLAPS (now(), now())",
+    "(at, INTERVAL '1 hour') OVERLAPS (now() - INTERVAL '5 minutes', now())",
+    "extract(epoch FROM now()) - extract(epoch FROM at) < 3600",
+    "extract(epoch FROM at) - extract(epoch FROM now()) >= -3600.5",
+    "extract(epoch FROM now()) * 1000 - ms < 3600000",
+    "extract(epoch FROM now())::BIGINT - ms / 1000 <= minutes",
+    "now() - at < minutes * INTERVAL '1 minute'",
+    "at - now() > minutes * INTERVAL '1 minute'",
+    "at > now() - minutes * INTERVAL '1 minute'",
+    "at <= now() + INTERVAL '1 minute' * minutes",
+    "now() - INTERVAL '5 minutes' - at >= make_interval(mins => minutes)",
+    "now() - make_interval(mins => minutes) < at",
+    "NOT (at > now() - minutes * INTERVAL '1 minute') OR minutes = 7",
+    "coalesce(at, now()) > now() - INTERVAL '1 hour'",
+    "now() - coalesce(at, now()) > INTERVAL '1 hour'",
+    "coalesce(at, now() - INTERVAL '2 hours') > now() - INTERVAL '1 hour'",
+];
+
+/// The other view selects the time too, so it is joined to every row and its condition stays as it was written.
+#[test]
+fn solving_for_the_time_changes_no_answer() {
+    for zone in ["UTC", "Europe/Berlin"] {
+        let mut local = Local::new(2, 0);
+        local.define("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ, ms BIGINT, minutes INT)");
+        for (n, condition) in CONDITIONS.iter().enumerate() {
+            local.define(&format!(
+                "CREATE MATERIALIZED VIEW solved_{n} WITH (timezone = '{zone}') AS SELECT id FROM t WHERE {condition};
+                 CREATE MATERIALIZED VIEW plain_{n} WITH (timezone = '{zone}') AS SELECT id, {condition} AS passes, now() FROM t"
+            ));
+        }
+        local.settle();
+        let start = local.time().0;
+        let row = |id: i64| {
+            let at = start + (id * 37 % 240 - 120) * MINUTE;
+            let unless = |is_null: bool, value| if is_null { Value::Null } else { Value::Int(value) };
+            let minutes = unless(id % 13 == 0, id * 11 % 180 - 60);
+            vec![Value::Int(id), unless(id % 17 == 0, at), unless(id % 19 == 0, at / 1000), minutes]
+        };
+        local.write(local.table("t"), Operation::Insert, &Vec::from_iter((0..300).map(row)));
+        let mut sizes = vec![Vec::new(); CONDITIONS.len()];
+        for _ in 0..8 {
+            local.pass_time(Duration::from_secs(17 * 60));
+            local.settle();
+            for (n, condition) in CONDITIONS.iter().enumerate() {
+                let plain = local.rows(Source::View(local.view(&format!("plain_{n}")))).unwrap();
+                let passing = plain.iter().filter(|(row, _)| row[1] == Value::Bool(true));
+                let expected: Vec<_> = passing.map(|(row, count)| (row[..1].to_vec(), *count)).collect();
+                sizes[n].push(expected.len());
+                assert_eq!(local.rows(Source::View(local.view(&format!("solved_{n}")))), Ok(expected), "{condition}");
+            }
+        }
+        assert!(sizes.iter().all(|sizes| sizes.iter().any(|size| *size != sizes[0])), "{sizes:?}");
+    }
+}
+
+#[test]
+fn a_span_that_reaches_past_the_last_time_is_no_error() {
+    let mut local = Local::new(1, 0);
+    local.define(
+        "CREATE TABLE t (id INT, at TIMESTAMPTZ, days INT);
+         CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE now() - at < days * INTERVAL '1 day'",
+    );
+    let now = local.time().0;
+    local.insert("t", &[[1, now, i32::MAX.into()], [2, now, (-i32::MAX).into()], [3, now, 1]]);
+    local.settle();
+    assert_eq!(local.select("v"), Ok(vec![vec![1], vec![3]]));
+}
