@@ -13,6 +13,7 @@
 
 mod backlog;
 mod bag;
+mod buckets;
 mod cold;
 mod compaction;
 mod comparison;
@@ -52,7 +53,7 @@ pub use loan::Loan;
 pub use map::{Map, Update};
 pub use memory::{append, prefetch};
 pub use memory_store::MemoryStore;
-pub use order::compare;
+pub use order::{compare, equal};
 pub use record::Malformed;
 pub use shared::{ResidentTable, SharedTable};
 pub use spill::{Memory, Saving};

@@ -1,7 +1,5 @@
 //! What tables know of the allocator and the cache.
 
-use std::mem::MaybeUninit;
-
 /// What one [`prefetch`] brings in.
 pub(crate) const CACHE_LINE_BYTES: usize = 64;
 
@@ -28,28 +26,53 @@ pub fn prefetch<T>(address: *const T) {
 /// As `out.extend_from_slice(bytes)`. Keys and rows are short, so a call to `memcpy` would cost more than the copy.
 #[inline(always)]
 pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {
-    /// Copies from `N` to `2 * N` bytes, as two pieces that may overlap.
-    #[inline(always)]
-    fn ends<const N: usize>(to: &mut [MaybeUninit<u8>], from: &[u8]) {
-        for start in [0, from.len() - N] {
-            let piece: [u8; N] = from[start..start + N].try_into().expect("it has that length");
-            // SAFETY: the slice has room for the array, which needs no alignment.
-            unsafe { to[start..start + N].as_mut_ptr().cast::<[u8; N]>().write(piece) };
-        }
-    }
     if out.capacity() - out.len() < bytes.len() {
         out.reserve(bytes.len());
     }
-    let room = &mut out.spare_capacity_mut()[..bytes.len()];
-    match bytes.len() {
-        0 => {}
-        1 => ends::<1>(room, bytes),
-        2..=4 => ends::<2>(room, bytes),
-        5..8 => ends::<4>(room, bytes),
-        8..16 => ends::<8>(room, bytes),
-        16..=32 => ends::<16>(room, bytes),
-        _ => _ = room.write_copy_of_slice(bytes),
+    // SAFETY: there is room for the bytes, which are borrowed and so are not in `out`.
+    unsafe {
+        copy_to(out.as_mut_ptr().add(out.len()), bytes);
+        out.set_len(out.len() + bytes.len());
     }
-    // SAFETY: each arm has filled all of `room`.
-    unsafe { out.set_len(out.len() + bytes.len()) };
+}
+
+/// As `to.copy_from_slice(from)`, for the same reason.
+#[inline(always)]
+pub(crate) fn copy(to: &mut [u8], from: &[u8]) {
+    assert!(to.len() == from.len());
+    // SAFETY: it has that length, and is borrowed exclusively.
+    unsafe { copy_to(to.as_mut_ptr(), from) };
+}
+
+/// # Safety
+/// `to` must have room for the bytes, and not overlap them.
+#[inline(always)]
+unsafe fn copy_to(to: *mut u8, from: &[u8]) {
+    // Pieces of a constant length, which may overlap each other.
+    macro_rules! pieces {
+        ($len:expr, $($start:expr),+) => {{
+            // SAFETY: each piece is within both.
+            $(unsafe { to.add($start).copy_from_nonoverlapping(from.as_ptr().add($start), $len) };)+
+        }};
+    }
+    match from.len() {
+        0 => {}
+        len @ 1..4 => pieces!(1, 0, len / 2, len - 1),
+        len @ 4..16 => pieces!(4, 0, len / 8 * 4, len - 4 - len / 8 * 4, len - 4),
+        len @ 16..64 => pieces!(16, 0, len / 32 * 16, len - 16 - len / 32 * 16, len - 16),
+        len => pieces!(len, 0),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn bytes_of_every_length_are_copied_exactly() {
+        let bytes = Vec::from_iter(1..=150);
+        for len in 0..bytes.len() {
+            let mut to = vec![0; len + 2];
+            super::copy(&mut to[1..=len], &bytes[..len]);
+            assert_eq!(to, [&[0], &bytes[..len], &[0]].concat());
+        }
+    }
 }

@@ -19,10 +19,22 @@ pub fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
     word(&a[..common]).cmp(&word(&b[..common])).then(a.len().cmp(&b.len()))
 }
 
-/// As `a == b`.
+/// As `a == b`. Few of its branches depend on the length, which is hard to predict.
 #[inline(always)]
-pub(crate) fn equal(a: &[u8], b: &[u8]) -> bool {
-    a.len() == b.len() && if a.len() <= size_of::<u64>() { word(a) == word(b) } else { compare(a, b).is_eq() }
+pub fn equal(a: &[u8], b: &[u8]) -> bool {
+    #[inline(always)]
+    fn by_pieces<const N: usize, T: Eq>(a: &[u8], b: &[u8], number: impl Fn([u8; N]) -> T) -> bool {
+        let (second, last) = (a.len() / (2 * N) * N, a.len() - N);
+        let piece = |bytes: &[u8], at: usize| number(*bytes[at..].first_chunk().expect("it is within the bytes"));
+        [0, second, last - second, last].into_iter().fold(true, |all, at| all & (piece(a, at) == piece(b, at)))
+    }
+    a.len() == b.len()
+        && match a.len() {
+            0..4 => word(a) == word(b),
+            4..16 => by_pieces(a, b, u32::from_ne_bytes),
+            16..64 => by_pieces(a, b, u128::from_ne_bytes),
+            _ => a == b,
+        }
 }
 
 /// A number that equal bytes have in common. Of two encoded integers of up to 7 bytes, the greater has the greater number.
@@ -84,6 +96,15 @@ impl Borrow<Sorted> for SortedBuf {
 #[cfg(test)]
 mod tests {
     use proptest::collection::vec;
+
+    #[test]
+    fn a_difference_is_found_at_every_position() {
+        for len in 0..70 {
+            let bytes = vec![1; len];
+            assert!(super::equal(&bytes, &bytes.clone()) && !super::equal(&bytes, &vec![1; len + 1]));
+            assert!((0..len).all(|at| !super::equal(&bytes, &[&bytes[..at], &[2], &bytes[at + 1..]].concat())));
+        }
+    }
 
     proptest::proptest! {
         #[test]

@@ -219,7 +219,7 @@ impl Shard {
             .iter()
             .any(|(key, run)| Run(run).next().map_or_else(|| !in_tree(key), |(row, _)| compare(row, bound).is_lt()))
         {
-            self.entries.rebuild(self.entries.size() / 8, |key, run| {
+            self.entries.retain(|key, run| {
                 let rest = Run(run).split(|row| compare(row, bound).is_lt()).1.0;
                 (!rest.is_empty() || (run.is_empty() && in_tree(key))).then_some(rest)
             });
