@@ -8,7 +8,7 @@ use freshet_protocol::step::Step;
 use crate::disk::Stored;
 use crate::journal::Change;
 use crate::key::Key;
-use crate::order::equal;
+use crate::order::are_equal;
 use crate::record::{Reader, Record, write_bytes};
 use crate::shared::OpenTable;
 use crate::table::Vnodes;
@@ -101,7 +101,7 @@ impl<'a> Map<'a> {
                 Update::Put => Some(&buffer[..]),
                 Update::Remove => None,
             };
-            if value.zip(old).map_or(value.is_none() && old.is_none(), |(value, old)| equal(value, old)) {
+            if are_equal(value, old) {
                 return;
             }
             journal.write(step, key.vnode, Record::Set { key: key.bytes, value }, old);

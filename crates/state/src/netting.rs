@@ -14,6 +14,7 @@ use freshet_protocol::step::Step;
 use crate::journal::Change;
 use crate::key::PREFETCH_KEYS;
 use crate::memory::prefetch;
+use crate::order::{are_equal, equal};
 use crate::record::{Reader, Record, unsigned_len};
 use crate::table::Table;
 
@@ -25,6 +26,8 @@ const REMOVED_SHARE_MIN: usize = 8;
 const JUDGED_BYTES_MIN: usize = 4096;
 /// Where it has not paid, it is tried again after this many checkpoints.
 const UNNETTED_SAVES: u8 = 15;
+/// How far ahead the last records of sums are fetched, which lie all over the journal.
+const PREFETCHED_SUMS: usize = 8;
 
 struct Sum<'a> {
     /// The subject's last record.
@@ -33,6 +36,8 @@ struct Sum<'a> {
     subject_len: u32,
     hash: u32,
     vnode: Vnode,
+    /// It has had several changes. A single one is its own sum.
+    is_summed: bool,
 }
 
 enum Total<'a> {
@@ -53,7 +58,7 @@ impl<'a> Sum<'a> {
         };
         let mut hasher = FixedState::with_seed(vnode.0.into()).build_hasher();
         hasher.write(&forward[1..=subject_len]);
-        Sum { record: forward, total, subject_len: subject_len as u32, hash: hasher.finish() as u32, vnode }
+        Sum { record: forward, total, subject_len: subject_len as u32, hash: hasher.finish() as u32, vnode, is_summed: false }
     }
 
     /// What two records of a vnode must have in common to be summed: the key, and an index's row.
@@ -66,7 +71,7 @@ impl<'a> Sum<'a> {
     #[inline]
     fn net(&self) -> Option<Record<'a>> {
         match (Record::read(&mut Reader(self.record)), &self.total) {
-            (Some(last @ Record::Set { value, .. }), Total::Replaced(before)) => (value != *before).then_some(last),
+            (Some(last @ Record::Set { value, .. }), Total::Replaced(before)) => (!are_equal(value, *before)).then_some(last),
             (Some(Record::Add { key, row, .. }), &Total::Count(count)) => {
                 (count != 0).then_some(Record::Add { key, row, count })
             }
@@ -117,14 +122,21 @@ impl<'a> Netting<'a> {
             }
         }
         self.add_announced();
-        for sum in self.sums.drain(..) {
-            if let Some(record) = sum.net() {
-                written.clear();
-                record.write(&mut written);
-                net_bytes += written.len();
-                write(sum.vnode, &written);
-            }
+        for (at, sum) in self.sums.iter().enumerate() {
+            self.sums.get(at + PREFETCHED_SUMS).inspect(|later| prefetch(later.record.as_ptr()));
+            let record = match sum.is_summed.then(|| sum.net()) {
+                Some(None) => continue,
+                None | Some(Some(Record::Set { .. })) => sum.record,
+                Some(Some(record)) => {
+                    written.clear();
+                    record.write(&mut written);
+                    &written
+                }
+            };
+            net_bytes += record.len();
+            write(sum.vnode, record);
         }
+        self.sums.clear();
         let has_paid = gross_bytes < JUDGED_BYTES_MIN || net_bytes <= gross_bytes - gross_bytes / REMOVED_SHARE_MIN;
         let next = unnetted_saves.checked_sub(1).unwrap_or(if has_paid { 0 } else { UNNETTED_SAVES });
         table.unnetted_saves.store(next, Relaxed);
@@ -149,6 +161,9 @@ impl<'a> Netting<'a> {
             self.rehash(self.sums.len() + self.announced.len());
         }
         let mut announced = std::mem::take(&mut self.announced);
+        let first_sum = |next: &Sum| (self.buckets[self.home(next.hash)][1] as usize).wrapping_sub(1);
+        announced.iter().for_each(|next| prefetch(self.sums.as_ptr().wrapping_add(first_sum(next))));
+        announced.iter().filter_map(|next| self.sums.get(first_sum(next))).for_each(|sum| prefetch(sum.record.as_ptr()));
         for next in announced.drain(..) {
             self.add(next);
         }
@@ -179,13 +194,13 @@ impl<'a> Netting<'a> {
 
     #[inline]
     fn add(&mut self, next: Sum<'a>) {
-        let at = self.find(next.hash, |sum| sum.vnode == next.vnode && sum.subject() == next.subject());
+        let at = self.find(next.hash, |sum| sum.vnode == next.vnode && equal(sum.subject(), next.subject()));
         let Some(position) = self.buckets[at][1].checked_sub(1) else {
             self.buckets[at] = [next.hash, u32::try_from(self.sums.len() + 1).expect("a journal fits in memory")];
             return self.sums.push(next);
         };
         let sum = &mut self.sums[position as usize];
-        sum.record = next.record;
+        (sum.record, sum.is_summed) = (next.record, true);
         if let (Total::Count(count), Total::Count(more)) = (&mut sum.total, next.total) {
             *count = count.wrapping_add(more);
         }

@@ -37,6 +37,12 @@ pub fn equal(a: &[u8], b: &[u8]) -> bool {
         }
 }
 
+/// As [`equal`], for values that may be absent.
+#[inline(always)]
+pub(crate) fn are_equal(a: Option<&[u8]>, b: Option<&[u8]>) -> bool {
+    if let (Some(a), Some(b)) = (a, b) { equal(a, b) } else { a.is_none() && b.is_none() }
+}
+
 /// A number that equal bytes have in common. Of two encoded integers of up to 7 bytes, the greater has the greater number.
 #[inline(always)]
 pub(crate) fn rank(bytes: &[u8]) -> u64 {

@@ -15,6 +15,7 @@ use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
 use freshet_protocol::{VNODES, Vnode};
 
+use crate::memory::append;
 use crate::netting::Netting;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
@@ -113,7 +114,7 @@ impl State {
         let mut netting = Netting::default();
         for table in &tables {
             let name = table.name;
-            let write = |vnode: Vnode, record: &[u8]| sections[vnode.index()][0].of(name).extend_from_slice(record);
+            let write = |vnode: Vnode, record: &[u8]| append(sections[vnode.index()][0].of(name), record);
             netting.describe(table, (after, upto), |vnode| !is_whole[vnode.index()], write);
             let later = table.marks.by_vnode(|step| step > upto);
             for (vnode, bytes) in table.marks.by_vnode(|step| after < step && step <= upto).0 {
