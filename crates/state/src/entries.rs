@@ -300,14 +300,18 @@ mod tests {
     #[test]
     fn agrees_with_a_map_while_entries_of_all_sizes_come_change_and_go() {
         for (seed, keys, bytes_max) in [(0, 10, 8), (1, 300, 3), (2, 300, 2000), (3, 5000, 200), (4, 20_000, 20)] {
-            let (mut rng, mut entries, mut model) = (SmallRng::seed_from_u64(seed), Entries::default(), BTreeMap::new());
+            let (mut rng, mut entries, mut model) =
+                (SmallRng::seed_from_u64(seed), Entries::default(), BTreeMap::new());
             for round in 0..12 {
                 for _ in 0..3 * keys {
                     let number: usize = rng.random_range(0..keys);
                     let key = number.to_string().repeat([1, 1, 1, 30][number % 4]).into_bytes();
                     let value = vec![rng.random(); rng.random_range(0..bytes_max)];
                     let value = rng.random_bool([0.9, 0.5, 0.05][round % 3]).then_some(value);
-                    assert_eq!(entries.find(Key::new(Vnode(0), &key)).map(|it| it.1), model.get(&key).map(Vec::as_slice));
+                    assert_eq!(
+                        entries.find(Key::new(Vnode(0), &key)).map(|it| it.1),
+                        model.get(&key).map(Vec::as_slice)
+                    );
                     set(&mut entries, &key, value.as_deref());
                     _ = if let Some(value) = value { model.insert(key, value) } else { model.remove(&key) };
                 }
@@ -316,7 +320,10 @@ mod tests {
                     model.retain(|key, value| (value.drain(..value.len() / 3).count(), key[0]).1 != b'2');
                 }
                 assert_eq!(entries.len(), model.len());
-                assert_eq!(BTreeMap::from_iter(entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec()))), model);
+                assert_eq!(
+                    BTreeMap::from_iter(entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec()))),
+                    model
+                );
                 assert_eq!(entries.size(), model.iter().map(|(key, value)| Entry::size(key.len(), value.len())).sum());
             }
             model.keys().for_each(|key| set(&mut entries, key, None));

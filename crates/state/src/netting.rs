@@ -58,7 +58,14 @@ impl<'a> Sum<'a> {
         };
         let mut hasher = FixedState::with_seed(vnode.0.into()).build_hasher();
         hasher.write(&forward[1..=subject_len]);
-        Sum { record: forward, total, subject_len: subject_len as u32, hash: hasher.finish() as u32, vnode, is_summed: false }
+        Sum {
+            record: forward,
+            total,
+            subject_len: subject_len as u32,
+            hash: hasher.finish() as u32,
+            vnode,
+            is_summed: false,
+        }
     }
 
     /// What two records of a vnode must have in common to be summed: the key, and an index's row.
@@ -71,7 +78,9 @@ impl<'a> Sum<'a> {
     #[inline]
     fn net(&self) -> Option<Record<'a>> {
         match (Record::read(&mut Reader(self.record)), &self.total) {
-            (Some(last @ Record::Set { value, .. }), Total::Replaced(before)) => (!are_equal(value, *before)).then_some(last),
+            (Some(last @ Record::Set { value, .. }), Total::Replaced(before)) => {
+                (!are_equal(value, *before)).then_some(last)
+            }
             (Some(Record::Add { key, row, .. }), &Total::Count(count)) => {
                 (count != 0).then_some(Record::Add { key, row, count })
             }
@@ -163,7 +172,10 @@ impl<'a> Netting<'a> {
         let mut announced = std::mem::take(&mut self.announced);
         let first_sum = |next: &Sum| (self.buckets[self.home(next.hash)][1] as usize).wrapping_sub(1);
         announced.iter().for_each(|next| prefetch(self.sums.as_ptr().wrapping_add(first_sum(next))));
-        announced.iter().filter_map(|next| self.sums.get(first_sum(next))).for_each(|sum| prefetch(sum.record.as_ptr()));
+        announced
+            .iter()
+            .filter_map(|next| self.sums.get(first_sum(next)))
+            .for_each(|sum| prefetch(sum.record.as_ptr()));
         for next in announced.drain(..) {
             self.add(next);
         }

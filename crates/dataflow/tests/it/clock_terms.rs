@@ -10,7 +10,13 @@ use freshet_scalar::calendar::MINUTE;
 
 use crate::Sql;
 
-const CONDITIONS: [&str; 16] = [
+const CONDITIONS: [&str; 22] = [
+    "at <= now() AND ends > now()",
+    "now() BETWEEN at AND ends AND at > now() - INTERVAL '100 minutes'",
+    "(at, ends) OVERLAPS (now(), now())",
+    "at > now() - INTERVAL '1 hour' OR ends > now()",
+    "at <= now() AND (ends IS NULL OR ends > now())",
+    "NOT (at <= now() AND ends > now())",
     "(at, at + INTERVAL '1 hour') OVERLAPS (now(), now())",
     "(at, INTERVAL '1 hour') OVERLAPS (now() - INTERVAL '5 minutes', now())",
     "extract(epoch FROM now()) - extract(epoch FROM at) < 3600",
@@ -34,7 +40,7 @@ const CONDITIONS: [&str; 16] = [
 fn solving_for_the_time_changes_no_answer() {
     for zone in ["UTC", "Europe/Berlin"] {
         let mut local = Local::new(2, 0);
-        local.define("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ, ms BIGINT, minutes INT)");
+        local.define("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ, ms BIGINT, minutes INT, ends TIMESTAMPTZ)");
         for (n, condition) in CONDITIONS.iter().enumerate() {
             local.define(&format!(
                 "CREATE MATERIALIZED VIEW solved_{n} WITH (timezone = '{zone}') AS SELECT id FROM t WHERE {condition};
@@ -47,7 +53,8 @@ fn solving_for_the_time_changes_no_answer() {
             let at = start + (id * 37 % 240 - 120) * MINUTE;
             let unless = |is_null: bool, value| if is_null { Value::Null } else { Value::Int(value) };
             let minutes = unless(id % 13 == 0, id * 11 % 180 - 60);
-            vec![Value::Int(id), unless(id % 17 == 0, at), unless(id % 19 == 0, at / 1000), minutes]
+            let ends = unless(id % 7 == 0, at + (id * 13 % 150 - 20) * MINUTE);
+            vec![Value::Int(id), unless(id % 17 == 0, at), unless(id % 19 == 0, at / 1000), minutes, ends]
         };
         local.write(local.table("t"), Operation::Insert, &Vec::from_iter((0..300).map(row)));
         let mut sizes = vec![Vec::new(); CONDITIONS.len()];

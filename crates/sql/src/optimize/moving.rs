@@ -29,7 +29,67 @@ pub fn settle_moving_values(context: &Context, mut rel: Rel) -> Result<Rel> {
             rel = attempt;
         }
     }
-    Ok(rel)
+    part_terms(context, rel)
+}
+
+/// A semi join keeps its rows in one order, and so can follow `now()` past only one of a row's terms. This gives each other term
+/// a join of its own, as in `starts <= now() AND ends > now()`.
+fn part_terms(context: &Context, mut rel: Rel) -> Result<Rel> {
+    rel.inputs = rel.inputs.into_iter().map(|input| part_terms(context, input)).collect::<Result<_>>()?;
+    let Some(kind @ (JoinKind::Semi | JoinKind::Anti)) = rel.join_kind() else { return Ok(rel) };
+    // Any part of such a condition may be evaluated for any row.
+    if rel.inputs[1].op != Op::Now || !rel.conjuncts().iter().all(is_tame_throughout) {
+        return Ok(rel);
+    }
+    let (mut rows, now, conjuncts) = rel.into_sides();
+    let (steady, moving, present) = (rows.ids(), now.ids(), now.present(context));
+    let (mut first, mut on, mut marks) = (None, Vec::new(), Vec::<Mark>::new());
+    let mut of_other_term = |part: &Expr| {
+        let comparison = as_comparison(part, &steady, &moving)?;
+        let term = unshifted(&args(&comparison)[0]);
+        (first.get_or_insert_with(|| term.clone()) != term).then_some(comparison)
+    };
+    // Whole conjuncts are the cheaper ones to part, so the first term is one from within another conjunct, if there is any.
+    let (whole, nested): (Vec<_>, Vec<_>) =
+        conjuncts.into_iter().partition(|it| kind == JoinKind::Semi && as_comparison(it, &steady, &moving).is_some());
+    for conjunct in nested {
+        on.push(replace(&conjunct, &mut |part| {
+            let comparison = of_other_term(part)?;
+            Some(Mark::of(context, comparison, &present, &mut marks).outcome())
+        }));
+    }
+    for conjunct in whole {
+        if of_other_term(&conjunct).is_none() {
+            on.push(conjunct);
+            continue;
+        }
+        let (mut now, new_id) = (now.clone(), context.renumbering(&moving));
+        now.rename(&new_id);
+        rows = rows.join(JoinKind::Semi, now, vec![conjunct.remap(&new_id)]);
+    }
+    for mark in marks {
+        rows = mark.apply(context, rows, now.clone());
+    }
+    Ok(rows.join(kind, now, on))
+}
+
+/// As [`is_tame`], for a condition.
+fn is_tame_throughout(condition: &Expr) -> bool {
+    use Function::{And, Case, Compare, IsNull, Not, Or};
+    match &condition.kind {
+        ExprKind::Call(And | Or | Not | IsNull | Case | Compare(_), args) => args.iter().all(is_tame_throughout),
+        _ => is_tame(condition) && !can_overflow(condition),
+    }
+}
+
+/// A term without the constant that is added to it. A join orders its rows by that.
+fn unshifted(term: &Expr) -> &Expr {
+    match (&term.kind, args(term)) {
+        (ExprKind::Call(Function::Add | Function::Subtract, _), [base, shift]) if shift.columns().is_empty() => {
+            unshifted(base)
+        }
+        _ => term,
+    }
 }
 
 /// The single row that an inner join adds to each of its left rows.
@@ -93,11 +153,7 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
             if can_overflow(&args(&comparison)[1]) && is_guarded(part, &whole, false) {
                 return None;
             }
-            if marks.iter().all(|mark| mark.comparison != comparison) {
-                let is_bound_present = never_null(&args(&comparison)[1], &present);
-                marks.push(Mark { var: context.var(Type::Int4), comparison: comparison.clone(), is_bound_present });
-            }
-            marks.iter().find(|mark| mark.comparison == comparison).map(Mark::outcome)
+            Some(Mark::of(context, comparison, &present, &mut marks).outcome())
         });
     }
     for mark in marks {
@@ -141,6 +197,16 @@ struct Mark {
 }
 
 impl Mark {
+    /// The comparison's mark among these, to which it is added if it is new. The `present` columns are never NULL.
+    fn of<'a>(context: &Context, comparison: Expr, present: &Ids, marks: &'a mut Vec<Mark>) -> &'a Mark {
+        let position = marks.iter().position(|mark| mark.comparison == comparison).unwrap_or_else(|| {
+            let is_bound_present = never_null(&args(&comparison)[1], present);
+            marks.push(Mark { var: context.var(Type::Int4), comparison, is_bound_present });
+            marks.len() - 1
+        });
+        &marks[position]
+    }
+
     fn outcome(&self) -> Expr {
         let is = |code| compare(self.var.expr(), Comparison::Eq, integer(code));
         let term = &args(&self.comparison)[0];
