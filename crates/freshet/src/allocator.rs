@@ -3,7 +3,7 @@
 //! The allocator holds on to freed pages for seconds, asks for huge pages, and gives memory back only in ranges of
 //! their size. All of that saves CPU time. But in a worker that spills, which frees and allocates hundreds of megabytes
 //! a second, it nearly doubled the resident size. So these habits are turned off when the process reaches its budget,
-//! and not before.
+//! and not before. Huge pages are worth a sixth of a worker's time, so they come back whenever there is ample room again.
 //!
 //! What still does not fit in a worker, such as the copies of one very large epoch, goes to a swap file on the cache's disk.
 
@@ -40,10 +40,26 @@ const FRUGAL_OPTIONS: [(mimalloc::mi_option_t, c_long); 4] = [
 const PURGED_KIB_MIN: c_long = 64;
 /// A frugal gateway gives a block of this size back to the kernel as soon as it is freed.
 const GATEWAY_KEPT_KIB_MAX: c_long = 256;
+/// Huge pages come back when the resident size is this far below the budget, so a small process does without them for good.
+const HUGE_PAGES_ROOM_BYTES: u64 = 256 << 20;
+/// How often that is checked.
+const HUGE_PAGES_PAUSE: Duration = Duration::from_secs(1);
 
 /// Starts a thread that makes the allocator frugal once the resident size reaches `bytes`.
 pub fn become_frugal_at(bytes: u64) -> std::io::Result<()> {
-    when_resident(bytes, become_frugal)
+    // SAFETY: the option is a plain number.
+    let purged_kib_min = unsafe { mimalloc::mi_option_get(mimalloc::mi_option_arena_purge_min_size) };
+    when_resident(bytes, move || {
+        become_frugal();
+        while let Some(low) = bytes.checked_sub(HUGE_PAGES_ROOM_BYTES) {
+            while freshet_net::resident_bytes().unwrap_or(0) > low {
+                std::thread::sleep(HUGE_PAGES_PAUSE);
+            }
+            set_huge_pages(true, purged_kib_min);
+            wait_until_resident(bytes);
+            avoid_huge_pages();
+        }
+    })
 }
 
 /// As [`become_frugal_at`], but large blocks are not kept at all. The allocator returns delayed ones only in the course of
@@ -62,14 +78,18 @@ pub fn become_frugal_gateway_at(bytes: u64) -> std::io::Result<()> {
     })
 }
 
-fn when_resident(bytes: u64, act: fn()) -> std::io::Result<()> {
+fn when_resident(bytes: u64, act: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
     let watch = move || {
-        while let room @ 1.. = bytes.saturating_sub(freshet_net::resident_bytes().unwrap_or(0)) {
-            std::thread::sleep(CHECK_INTERVAL.max(Duration::from_millis(room / GROWTH_BYTES_PER_MS)));
-        }
+        wait_until_resident(bytes);
         act();
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+fn wait_until_resident(bytes: u64) {
+    while let room @ 1.. = bytes.saturating_sub(freshet_net::resident_bytes().unwrap_or(0)) {
+        std::thread::sleep(CHECK_INTERVAL.max(Duration::from_millis(room / GROWTH_BYTES_PER_MS)));
+    }
 }
 
 /// Starts a thread that has a worker swap what does not fit in `budget`. It calls `on_loss` if the disk spoils any of that.
@@ -122,11 +142,16 @@ fn become_frugal() {
 }
 
 fn avoid_huge_pages() {
+    set_huge_pages(false, PURGED_KIB_MIN);
+}
+
+/// Giving back a part of a huge page splits it, so the least that is given back goes with them.
+fn set_huge_pages(are_allowed: bool, purged_kib_min: c_long) {
     // SAFETY: the option is a plain number, which the allocator reads anew whenever it needs it.
-    unsafe { mimalloc::mi_option_set(mimalloc::mi_option_arena_purge_min_size, PURGED_KIB_MIN) };
+    unsafe { mimalloc::mi_option_set(mimalloc::mi_option_arena_purge_min_size, purged_kib_min) };
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!(%error, "can't turn off huge pages, so the process may stay above --memory");
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(!are_allowed) {
+        tracing::warn!(%error, "can't turn huge pages on or off, so the process may stay above --memory");
     }
 }
 
