@@ -110,6 +110,14 @@ impl Buckets {
         prefetch(self.0.as_ptr().wrapping_add(self.home(hash)));
     }
 
+    /// The first place in the home of a hash that may have it. The next bucket is fetched if a probe may go on to it.
+    #[inline(always)]
+    pub fn likely_place(&self, hash: u32) -> Option<u32> {
+        let bucket = self.0.get(self.home(hash))?;
+        prefetch(std::ptr::from_ref(bucket).wrapping_add(usize::from(bucket.passed > 0)));
+        bucket.places.get(bucket.slots_with(tag(hash)).trailing_zeros() as usize).copied()
+    }
+
     /// Asks `examine` about each place that may have this hash, until it has a result.
     #[inline(always)]
     pub fn find<T>(&self, hash: u32, mut examine: impl FnMut(u32) -> Option<T>) -> Option<(Slot, T)> {

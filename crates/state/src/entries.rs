@@ -7,11 +7,13 @@
 use crate::buckets::{Buckets, Slot};
 use crate::entry::{ALIGN, DEAD, Entry};
 use crate::key::{self, Key};
-use crate::memory::{block_size, prefetch};
+use crate::memory::{block_size, copy, prefetch};
 use crate::order::equal;
+use crate::shard::Weight;
 
 /// Where a hole notes the next of its list, by its place. Zero ends the list.
 const LINK: std::ops::Range<usize> = ALIGN..ALIGN + size_of::<u32>();
+const ZEROED_BYTES: usize = 48;
 
 #[derive(Default)]
 pub(crate) struct Entries {
@@ -28,6 +30,8 @@ pub(crate) struct Found {
     slot: Slot,
     offset: usize,
     size: usize,
+    value_offset: usize,
+    value_len: usize,
 }
 
 /// A place is never zero.
@@ -65,6 +69,11 @@ impl Entries {
         self.arena.capacity() + self.buckets.footprint()
     }
 
+    #[inline]
+    pub fn weight(&self) -> Weight {
+        Weight { size: self.size(), footprint: self.footprint() }
+    }
+
     #[inline(always)]
     pub fn find(&self, key: Key) -> Option<(Found, &[u8])> {
         let (slot, (offset, entry)) = self.buckets.find(
@@ -75,7 +84,8 @@ impl Entries {
                 equal(entry.key, key.bytes).then_some((offset_of(place), entry))
             },
         )?;
-        Some((Found { slot, offset, size: entry.size }, entry.value))
+        let value_offset = entry.value.as_ptr().addr() - self.arena.as_ptr().addr();
+        Some((Found { slot, offset, size: entry.size, value_offset, value_len: entry.value.len() }, entry.value))
     }
 
     #[inline]
@@ -86,7 +96,7 @@ impl Entries {
     /// Asks for the entry, or else for the end of the arena.
     #[inline]
     pub fn prefetch_entry(&self, hash: u32) {
-        let offset = self.buckets.find(hash, Some).map_or(self.arena.len(), |(_, place)| offset_of(place));
+        let offset = self.buckets.likely_place(hash).map_or(self.arena.len(), offset_of);
         prefetch(self.arena.as_ptr().wrapping_add(offset));
         prefetch(self.arena.as_ptr().wrapping_add(offset + 56));
     }
@@ -96,12 +106,23 @@ impl Entries {
     pub fn set(&mut self, key: Key, found: Option<Found>, value: Option<&[u8]>) {
         match (found, value) {
             (None, None) => {}
-            (Some(found), Some(value)) if Entry::size(key.bytes.len(), value.len()) == found.size => {
-                Entry::write(&mut self.arena[found.offset..], key.bytes, value);
-            }
+            (Some(found), Some(value)) if self.overwrite(key, found, value) => {}
             (_, Some(value)) => self.put_elsewhere(key, found, value),
             (Some(found), None) => self.remove(key, found),
         }
+    }
+
+    /// Gives an entry another value, if that leaves its size and the table's [weight](Entries::weight) as they are.
+    #[inline(always)]
+    pub fn overwrite(&mut self, key: Key, found: Found, value: &[u8]) -> bool {
+        if value.len() == found.value_len {
+            copy(&mut self.arena[found.value_offset..][..value.len()], value);
+        } else if Entry::size(key.bytes.len(), value.len()) == found.size {
+            Entry::write(&mut self.arena[found.offset..], key.bytes, value);
+        } else {
+            return false;
+        }
+        true
     }
 
     fn put_elsewhere(&mut self, key: Key, found: Option<Found>, value: &[u8]) {
@@ -116,8 +137,14 @@ impl Entries {
             if self.arena.len() + size > self.arena.capacity() && self.make_room(size, key) {
                 slot = None;
             }
-            self.arena.resize(self.arena.len() + size, 0);
-            self.arena.len() - size
+            let offset = self.arena.len();
+            match self.arena.capacity() - offset {
+                // A constant length needs no call.
+                ZEROED_BYTES.. if size <= ZEROED_BYTES => self.arena.extend_from_slice(&[0; ZEROED_BYTES]),
+                _ => self.arena.resize(offset + size, 0),
+            }
+            self.arena.truncate(offset + size);
+            offset
         });
         Entry::write(&mut self.arena[offset..], key.bytes, value);
         match slot {
@@ -135,8 +162,9 @@ impl Entries {
             self.close_holes(|_, value| Some(value));
             self.point();
         }
-        if self.arena.len() + size + self.arena.len() / 16 > self.arena.capacity() {
-            self.resize_arena(size + some_more(self.arena.len() + size, 10, key));
+        let needed = self.arena.len() + size;
+        if !(needed + needed / 16..needed + needed / 2).contains(&self.arena.capacity()) {
+            self.resize_arena(size + some_more(needed, 10, key));
         }
         is_wasteful
     }

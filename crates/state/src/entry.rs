@@ -26,6 +26,11 @@ pub(crate) struct Entry<'a> {
 impl<'a> Entry<'a> {
     #[inline(always)]
     pub fn at(arena: &'a [u8], offset: usize) -> Self {
+        if let Some(&[head @ ..0x80, value_len @ ..0x80]) = arena.get(offset..offset + 2) {
+            let (key_len, len) = (usize::from(head >> 1), usize::from(head >> 1) + usize::from(value_len));
+            let (key, value) = arena[offset + 2..][..len].split_at(key_len);
+            return Entry { key, value, dead: head & DEAD != 0, size: padded(2 + len) };
+        }
         let parse = || {
             let mut input = Reader(&arena[offset..]);
             let (head, value_len) = (input.unsigned()? as usize, input.unsigned()? as usize);
@@ -81,6 +86,6 @@ const fn step_bits(size: usize) -> u32 {
 
 #[inline(always)]
 fn padded(len: usize) -> usize {
-    let step = if len <= CLASS_BYTES_MAX { 1 << step_bits(len) } else { ALIGN };
+    let step = if len <= FINE_BYTES_MAX || len > CLASS_BYTES_MAX { ALIGN } else { 1 << step_bits(len) };
     (len + step - 1) & !(step - 1)
 }

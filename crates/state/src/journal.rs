@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use freshet_protocol::Vnode;
 use freshet_protocol::step::Step;
 
-use crate::record::{Reader, Record, write_bytes};
+use crate::memory::append_all;
+use crate::record::{Reader, Record, tag, write_bytes};
 
 /// A step's changes go on in a new buffer once they have passed this size, so that growing it never copies much.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -30,8 +31,30 @@ pub(crate) struct Change<'a> {
 
 impl Journal {
     /// `old` is the value that a map's key had before.
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, step: Step, vnode: Vnode, record: Record, old: Option<&[u8]>) {
+        let [low, high] = vnode.0.to_le_bytes();
+        // Where all lengths take one byte and the buffer need not grow, the parts are copied at one go.
+        if let Some((last, out)) = self.steps.back_mut()
+            && *last == step
+            && let Record::Set { key, value } = record
+            && let (new_len, old_len) = (value.map_or(0, <[u8]>::len), old.map_or(0, <[u8]>::len))
+            && key.len() | new_len | old_len < 0x80
+            && out.len() + key.len() + new_len + old_len + 7 <= out.capacity().min(BUFFER_BYTES)
+        {
+            let head = |tag| [low, high, tag, key.len() as u8];
+            let (of_new, of_old) = ([new_len as u8], [1, old_len as u8]);
+            match (value, old) {
+                (Some(new), Some(old)) => return append_all(out, [&head(tag::PUT), key, &of_new, new, &of_old, old]),
+                (Some(new), None) => return append_all(out, [&head(tag::PUT), key, &of_new, new, &[0]]),
+                (None, Some(old)) => return append_all(out, [&head(tag::REMOVE), key, &of_old, old]),
+                (None, None) => {}
+            }
+        }
+        self.write_any(step, vnode, record, old);
+    }
+
+    fn write_any(&mut self, step: Step, vnode: Vnode, record: Record, old: Option<&[u8]>) {
         if self.steps.back().is_none_or(|(last, bytes)| *last != step || bytes.len() >= BUFFER_BYTES) {
             self.begin(step);
         }

@@ -41,6 +41,12 @@ impl<'a> Key<'a> {
         self.vnode
     }
 
+    /// A hash of its bytes, all of whose bits are good.
+    #[inline]
+    pub fn short_hash(self) -> u32 {
+        self.hash
+    }
+
     #[inline]
     pub fn bytes(self) -> &'a [u8] {
         self.bytes

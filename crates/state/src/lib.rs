@@ -51,7 +51,7 @@ pub use key::{Key, PREFETCH_KEYS};
 pub use load::Decoded;
 pub use loan::Loan;
 pub use map::{Map, Update};
-pub use memory::{append, prefetch};
+pub use memory::{append, append_all, prefetch};
 pub use memory_store::MemoryStore;
 pub use order::{compare, equal};
 pub use record::Malformed;

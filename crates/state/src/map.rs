@@ -8,12 +8,13 @@ use freshet_protocol::step::Step;
 use crate::disk::Stored;
 use crate::journal::Change;
 use crate::key::Key;
+use crate::memory::append;
 use crate::order::are_equal;
 use crate::record::{Reader, Record, write_bytes};
 use crate::shared::OpenTable;
-use crate::table::Vnodes;
+use crate::table::{Table, Vnodes};
 
-/// Key bytes to value bytes, open for one step. An entry costs about 16 bytes more than its key and value.
+/// Key bytes to value bytes, open for one step. An entry costs about 12 bytes more than its key and value.
 pub struct Map<'a> {
     pub(crate) table: OpenTable<'a>,
     pub(crate) vnodes: &'a Vnodes,
@@ -87,38 +88,51 @@ impl<'a> Map<'a> {
     }
 
     /// Reads and changes a key in one probe. `decide` gets its value, and an empty buffer for a new one.
-    #[inline]
+    #[inline(always)]
     pub fn update(&mut self, key: Key, decide: impl FnOnce(Option<&[u8]>, &mut Vec<u8>) -> Update) {
-        let (step, name, disk) = (self.step, self.table.name, &self.vnodes.disk);
         let is_stored = self.table.is_stored(key.vnode);
         let stored = if is_stored { self.stored(key) } else { None };
-        self.table.change(self.vnodes, key.vnode, |shard, journal, buffer| {
-            let (found, old) = shard.entries.find(key).unzip();
-            let old = old.or(stored);
-            buffer.clear();
-            let value = match decide(old, buffer) {
-                Update::Keep => return,
-                Update::Put => Some(&buffer[..]),
-                Update::Remove => None,
-            };
-            if are_equal(value, old) {
-                return;
-            }
-            journal.write(step, key.vnode, Record::Set { key: key.bytes, value }, old);
-            shard.entries.set(key, found, value);
-            if let Some(stored) = stored {
-                let superseded = (key.bytes.len() + stored.len() + 2) as u64;
-                disk.stacks[key.vnode.index()].superseded_bytes.update(|bytes| bytes + superseded);
-            }
-            if is_stored && value.is_none() && disk.may_have(name, key) {
-                shard.add_tombstone(key);
-            }
-        });
+        let Table { shards, journal, scratch, .. } = &mut *self.table;
+        let entries = &mut shards.get_or_insert(key.vnode).entries;
+        let (found, old) = entries.find(key).unzip();
+        let old = old.or(stored);
+        scratch.clear();
+        let value = match decide(old, scratch) {
+            Update::Keep => return,
+            Update::Put => Some(&scratch[..]),
+            Update::Remove => None,
+        };
+        if are_equal(value, old) {
+            return;
+        }
+        journal.write(self.step, key.vnode, Record::Set { key: key.bytes, value }, old);
+        if found.zip(value).is_some_and(|(found, value)| entries.overwrite(key, found, value)) && !is_stored {
+            return;
+        }
+        let (before, is_removed) = (entries.weight(), value.is_none());
+        entries.set(key, found, value);
+        let after = entries.weight();
+        self.table.weigh(self.vnodes, key.vnode, before, after);
+        if is_stored {
+            self.supersede(key, stored, is_removed);
+        }
+    }
+
+    /// Hides what the sorted runs have for a key that has just been changed.
+    fn supersede(&mut self, key: Key, stored: Option<&[u8]>, is_removed: bool) {
+        let disk = &self.vnodes.disk;
+        if let Some(stored) = stored {
+            let superseded = (key.bytes.len() + stored.len() + 2) as u64;
+            disk.stacks[key.vnode.index()].superseded_bytes.update(|bytes| bytes + superseded);
+        }
+        if is_removed && disk.may_have(self.table.name, key) {
+            self.table.change(self.vnodes, key.vnode, |shard, _, _| shard.add_tombstone(key));
+        }
     }
 
     pub fn put(&mut self, key: Key, value: &[u8]) {
         self.update(key, |_, buffer| {
-            buffer.extend_from_slice(value);
+            append(buffer, value);
             Update::Put
         });
     }

@@ -26,14 +26,35 @@ pub fn prefetch<T>(address: *const T) {
 /// As `out.extend_from_slice(bytes)`. Keys and rows are short, so a call to `memcpy` would cost more than the copy.
 #[inline(always)]
 pub fn append(out: &mut Vec<u8>, bytes: &[u8]) {
-    if out.capacity() - out.len() < bytes.len() {
-        out.reserve(bytes.len());
+    append_all(out, [bytes]);
+}
+
+/// Appends up to six parts, end to end, and makes room only once.
+#[inline(always)]
+pub fn append_all<const N: usize>(out: &mut Vec<u8>, parts: [&[u8]; N]) {
+    const { assert!(N <= 6) };
+    let (start, mut len) = (out.len(), 0);
+    for part in parts {
+        len += part.len();
     }
-    // SAFETY: there is room for the bytes, which are borrowed and so are not in `out`.
-    unsafe {
-        copy_to(out.as_mut_ptr().add(out.len()), bytes);
-        out.set_len(out.len() + bytes.len());
+    if out.capacity() - start < len {
+        out.reserve(len);
     }
+    let mut to = out.as_mut_ptr().wrapping_add(start);
+    // A loop would not be unrolled, and so would not know which lengths are constant.
+    macro_rules! copy_parts {
+        ($($at:literal)+) => {$(
+            if let Some(part) = parts.get($at) {
+                // SAFETY: there is room for all parts, which are borrowed and so are not in `out`.
+                unsafe { copy_to(to, part) };
+                to = to.wrapping_add(part.len());
+            }
+        )+};
+    }
+    copy_parts!(0 1 2 3 4 5);
+    debug_assert_eq!(to, out.as_mut_ptr().wrapping_add(start + len));
+    // SAFETY: so many bytes have been written.
+    unsafe { out.set_len(start + len) };
 }
 
 /// As `to.copy_from_slice(from)`, for the same reason.

@@ -28,6 +28,8 @@ const JUDGED_BYTES_MIN: usize = 4096;
 const UNNETTED_SAVES: u8 = 15;
 /// How far ahead the last records of sums are fetched, which lie all over the journal.
 const PREFETCHED_SUMS: usize = 8;
+/// So many sums stay in the processor's cache with their records.
+const CACHED_SUMS_MAX: usize = 2048;
 
 struct Sum<'a> {
     /// The subject's last record.
@@ -171,10 +173,9 @@ impl<'a> Netting<'a> {
         }
         let mut announced = std::mem::take(&mut self.announced);
         let first_sum = |next: &Sum| (self.buckets[self.home(next.hash)][1] as usize).wrapping_sub(1);
-        announced.iter().for_each(|next| prefetch(self.sums.as_ptr().wrapping_add(first_sum(next))));
-        announced
-            .iter()
-            .filter_map(|next| self.sums.get(first_sum(next)))
+        let unfetched = if self.sums.len() > CACHED_SUMS_MAX { &announced[..] } else { &[] };
+        unfetched.iter().for_each(|next| prefetch(self.sums.as_ptr().wrapping_add(first_sum(next))));
+        unfetched.iter().filter_map(|next| self.sums.get(first_sum(next)))
             .for_each(|sum| prefetch(sum.record.as_ptr()));
         for next in announced.drain(..) {
             self.add(next);

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::ops::{Bound, Range};
 
+use crate::memory::{append, copy};
 use crate::order::compare;
 use crate::record::{Reader, write_bytes, write_signed};
 
@@ -40,8 +41,16 @@ impl<'a> Run<'a> {
     /// The bytes that a row takes, and its count; or else where it would go, and zero.
     #[inline]
     pub fn locate(self, row: &[u8]) -> (Range<usize>, i64) {
-        let mut rest = self;
+        let (mut rest, mut front) = (self, [0; 8]);
+        copy(&mut front[..row.len().min(8)], &row[..row.len().min(8)]);
         loop {
+            // Most rows have a length and a count of one byte each, and are passed by their first eight bytes.
+            while let Some(&[len @ 1..0x80, ref word @ ..]) = rest.0.first_chunk::<9>()
+                && u64::from_be_bytes(*word) & u64::MAX << (64 - 8 * len.min(8)) < u64::from_be_bytes(front)
+                && let Some([..0x80, later @ ..]) = rest.0.get(1 + usize::from(len)..)
+            {
+                rest.0 = later;
+            }
             let start = self.0.len() - rest.0.len();
             match rest.next().map(|(other, count)| (compare(other, row), count)) {
                 Some((Ordering::Less, _)) => {}
@@ -65,9 +74,9 @@ impl<'a> Run<'a> {
     pub fn add(self, row: &[u8], count: i64, out: &mut Vec<u8>) -> i64 {
         let (place, old) = self.locate(row);
         out.clear();
-        out.extend_from_slice(&self.0[..place.start]);
+        append(out, &self.0[..place.start]);
         Run::write(out, row, count.wrapping_add(old));
-        out.extend_from_slice(&self.0[place.end..]);
+        append(out, &self.0[place.end..]);
         count.wrapping_add(old)
     }
 

@@ -8,7 +8,8 @@ use crate::backlog::Backlog;
 use crate::disk::Disk;
 use crate::entries::Entries;
 use crate::index::Rows;
-use crate::key::Key;
+use crate::key::{Key, PREFETCH_KEYS};
+use crate::memory::prefetch;
 use crate::order::compare;
 use crate::record::Record;
 use crate::run::Run;
@@ -60,7 +61,7 @@ impl Weight {
 impl Shard {
     #[inline]
     pub fn weight(&self) -> Weight {
-        let mut weight = Weight { size: self.entries.size(), footprint: self.entries.footprint() };
+        let mut weight = self.entries.weight();
         self.extras.as_ref().inspect(|extras| weight.adjust(Weight::default(), extras.weight));
         self.backlog().inspect(|backlog| weight.adjust(Weight::default(), backlog.weight()));
         weight
@@ -311,11 +312,18 @@ impl Shards {
     }
 
     pub fn prefetch(&self, keys: &[Key]) {
-        for key in keys {
-            self.get(key.vnode).inspect(|shard| shard.entries.prefetch_bucket(key.hash));
-        }
-        for key in keys {
-            self.get(key.vnode).inspect(|shard| shard.entries.prefetch_entry(key.hash));
+        for keys in keys.chunks(PREFETCH_KEYS) {
+            let mut tables = [None; PREFETCH_KEYS];
+            for (entries, key) in tables.iter_mut().zip(keys) {
+                *entries = self.get(key.vnode).map(|shard| &shard.entries);
+                entries.inspect(|entries| prefetch(*entries));
+            }
+            for (entries, key) in tables.iter().zip(keys) {
+                entries.inspect(|entries| entries.prefetch_bucket(key.hash));
+            }
+            for (entries, key) in tables.iter().zip(keys) {
+                entries.inspect(|entries| entries.prefetch_entry(key.hash));
+            }
         }
     }
 }

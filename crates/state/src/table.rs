@@ -229,7 +229,7 @@ impl Table {
         self.change(vnodes, vnode, |shard, _, scratch| shard.apply(name, vnode, record, disk, scratch));
     }
 
-    /// Every change to a shard goes through here, to be weighed.
+    /// Changes a shard, and weighs it.
     #[inline]
     pub fn change<T>(
         &mut self,
@@ -241,9 +241,15 @@ impl Table {
         let before = shard.weight();
         let result = change(shard, &mut self.journal, &mut self.scratch);
         let after = shard.weight();
+        self.weigh(vnodes, vnode, before, after);
+        result
+    }
+
+    /// Notes what a change has done to the weight of a shard, or of a part of one.
+    #[inline]
+    pub fn weigh(&mut self, vnodes: &Vnodes, vnode: Vnode, before: Weight, after: Weight) {
         self.weight.adjust(before, after);
         vnodes.sizes.replace(vnode, before.size, after.size);
-        result
     }
 
     pub fn size(&self) -> usize {
