@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use freshet_limits::{before_allocating, interruption_point, note_stored_rows};
 use freshet_plan::{AggregateFunction, TotalsCall, Value};
 use freshet_rows::{Changes, Codec, Field, varint};
-use freshet_state::{Key, Rows, Tables, compare};
+use freshet_state::{Key, Rows, Tables, append, compare};
 
-use super::group::{Stored, Written, take_bytes};
+use super::group::{Written, take_bytes};
 use super::minimums::Minimums;
 use super::quantile::{Bookmark, nth, percentile};
 use crate::heap::{Entry, NETTED_VALUES_MIN, net_unordered};
@@ -16,6 +16,23 @@ use crate::sorting::{DIRECT_BYTES_MAX, Item, sort_in_runs};
 pub const VALUES: u8 = 0;
 pub const PAGES: u8 = 1;
 pub const RANK_PAGES: u8 = 2;
+
+/// One call's bag of one group.
+#[derive(Clone, Copy)]
+pub struct BagKey<'a> {
+    pub group: Key<'a>,
+    pub call: usize,
+}
+
+impl BagKey<'_> {
+    /// The key of its values or pages. Most changes need none.
+    pub fn write(self, buffer: &mut Vec<u8>) -> Key<'_> {
+        buffer.clear();
+        append(buffer, self.group.bytes());
+        varint::put(buffer, self.call as u64);
+        Key::new(self.group.vnode(), buffer)
+    }
+}
 
 pub struct Bags<'a> {
     tables: Tables<'a>,
@@ -30,31 +47,33 @@ impl<'a> Bags<'a> {
         Self { tables, append_only, minimums: Minimums::new(tables), key: Vec::new(), note: Vec::new() }
     }
 
-    /// Applies changes to the bag of a group's `index`th call. Reads the call's part of the `old` state, if there is
-    /// one, and writes it to the `new`: the result, encoded as [`result_field`] says or empty for NULL, and a note of
-    /// the call's own, such as the head of a heap. None of the records' `parts` may be empty.
+    /// Applies the records' `parts`, none of which may be empty, to a bag. The call's part of the state is its result, encoded as
+    /// [`result_field`] says or empty for NULL, and a note of its own, such as the head of a heap. It writes the new ones.
+    #[inline(always)]
     pub fn update<'b>(
         &mut self,
-        (group, index): (Key, usize),
+        bag: BagKey,
         (call, fields): (&TotalsCall, &[Field]),
+        (result, note): (&'b [u8], &'b [u8]),
         parts: &[&'b [u8]],
-        old: &mut Option<Stored<'b>>,
         new: &mut Written,
     ) {
-        let (result, note) =
-            old.as_mut().map(|old| (take_bytes(&mut old.shown), take_bytes(&mut old.hidden))).unwrap_or_default();
-        if parts.is_empty() {
-            varint::put_bytes(&mut new.hidden, note);
-            return varint::put_bytes(&mut new.shown, result);
-        }
-        self.key.clear();
-        self.key.extend_from_slice(group.bytes());
-        varint::put(&mut self.key, index as u64);
-        let key = Key::new(group.vnode(), &self.key);
-
         if matches!(call.function, AggregateFunction::Min | AggregateFunction::Max) {
-            return self.minimums.update(key, fields[0], (result, note), parts, new);
+            self.minimums.update(bag, fields[0], (result, note), parts, new);
+        } else {
+            self.update_values(bag, (call, fields), note, parts, new);
         }
+    }
+
+    fn update_values<'b>(
+        &mut self,
+        bag: BagKey,
+        (call, fields): (&TotalsCall, &[Field]),
+        note: &'b [u8],
+        parts: &[&'b [u8]],
+        new: &mut Written,
+    ) {
+        let key = bag.write(&mut self.key);
         self.note.clear();
         let changes = parts.iter().flat_map(|part| Changes::read(take_bytes(&mut &**part)));
         // One record may bring thousands of values, and counts as only one item.

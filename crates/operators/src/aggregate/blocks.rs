@@ -5,7 +5,7 @@
 //! each. Any other row is a block by itself, and costs what it would have cost anyway.
 //!
 //! A record is a block's key, and then its changes: each an offset, with a count after it unless that is 1. Last
-//! comes a [`LastValue`], which is sent only to an owner that has pages.
+//! comes a [`LastValue`]. An owner without pages may get none, and tells it from the last byte of the changes by its top bit.
 
 use freshet_rows::varint;
 
@@ -32,6 +32,12 @@ impl LastValue {
         Self(if len < Self::COUNTLESS.into() { len as u8 | countless } else { 0 })
     }
 
+    /// As it is sent to an owner without pages, who asks only for its length.
+    #[inline]
+    pub fn marked(self) -> u8 {
+        self.0 | Self::COUNTLESS
+    }
+
     #[inline]
     pub fn len(self) -> usize {
         (self.0 & !Self::COUNTLESS).into()
@@ -50,13 +56,31 @@ pub fn split(row: &[u8]) -> (&[u8], u8, u8) {
     (stem, last & !OFFSET_MASK, last & OFFSET_MASK)
 }
 
+/// What some rows change in one block.
+pub enum Net<'a> {
+    /// An offset, and a count that is not zero.
+    One(u8, i64),
+    Several(&'a mut BlockChanges),
+}
+
+impl Net<'_> {
+    /// Writes the changes as a record has them.
+    #[inline(always)]
+    pub fn write(self, out: &mut Vec<u8>) {
+        match self {
+            Self::One(offset, count) => write_change(offset, count, out),
+            Self::Several(changes) => changes.write(out),
+        }
+    }
+}
+
 /// Visits each group that some rows change, with its net changes. All rows of a group must be in one block.
-#[inline]
+#[inline(always)]
 pub fn net<E>(
     groups: &Groups,
     offsets: &[u8],
     counts: &[i64],
-    mut visit: impl FnMut(usize, &mut BlockChanges) -> Result<(), E>,
+    mut visit: impl FnMut(usize, Net) -> Result<(), E>,
 ) -> Result<(), E> {
     if groups.len() * BLOCK_ROWS <= 4 * counts.len() {
         let mut table = vec![[0; BLOCK_ROWS]; groups.len()];
@@ -67,25 +91,35 @@ pub fn net<E>(
         for (group, counts) in table.into_iter().enumerate() {
             let changed = counts.iter().rev().fold(0, |changed, count| changed << 1 | u64::from(*count != 0));
             if changed != 0 {
-                visit(group, &mut BlockChanges { counts, changed })?;
+                visit(group, Net::Several(&mut BlockChanges { counts, changed }))?;
             }
         }
         return Ok(());
     }
-    // Each group's rows are linked into a list.
-    let (mut latest, mut earlier) = (vec![u32::MAX; groups.len()], vec![0; counts.len()]);
-    for (row, group) in groups.of_row.iter().enumerate() {
-        earlier[row] = std::mem::replace(&mut latest[*group as usize], row as u32);
+    // Most rows have the offset of their group's example. The others are linked into a list for each group.
+    let first = |row: &u32| (0, u32::MAX, offsets[*row as usize]);
+    let (mut sums, mut others) = (Vec::from_iter(groups.examples.iter().map(first)), Vec::new());
+    for ((group, &offset), &count) in groups.of_row.iter().zip(offsets).zip(counts) {
+        let (sum, latest, usual) = &mut sums[*group as usize];
+        if offset == *usual {
+            *sum = counts::add(*sum, count);
+        } else {
+            others.push((count, std::mem::replace(latest, others.len() as u32), offset));
+        }
     }
     let mut changes = BlockChanges::default();
-    for (group, mut row) in latest.into_iter().enumerate() {
-        while let Some(next) = earlier.get(row as usize) {
-            changes.add(offsets[row as usize], counts[row as usize]);
-            row = *next;
-        }
-        if changes.changed != 0 {
-            visit(group, &mut changes)?;
-        }
+    for (group, (sum, latest, offset)) in sums.into_iter().enumerate() {
+        let net = if latest == u32::MAX {
+            (sum != 0).then_some(Net::One(offset, sum))
+        } else {
+            let mut next = Some(&(sum, latest, offset));
+            while let Some(&(count, earlier, offset)) = next {
+                changes.add(offset, count);
+                next = others.get(earlier as usize);
+            }
+            (changes.changed != 0).then_some(Net::Several(&mut changes))
+        };
+        net.map_or(Ok(()), |net| visit(group, net))?;
     }
     Ok(())
 }
@@ -123,14 +157,7 @@ impl BlockChanges {
     /// Writes them as a record has them, and leaves none.
     #[inline]
     pub fn write(&mut self, out: &mut Vec<u8>) {
-        self.drain(|offset, count| {
-            if count == 1 {
-                out.push(offset);
-            } else {
-                out.push(offset | HAS_COUNT);
-                varint::put_signed(out, count);
-            }
-        });
+        self.drain(|offset, count| write_change(offset, count, out));
     }
 
     /// Visits each offset with its count, and leaves none.
@@ -139,6 +166,18 @@ impl BlockChanges {
         for offset in offsets(std::mem::take(&mut self.changed)) {
             visit(offset, std::mem::take(&mut self.counts[usize::from(offset & OFFSET_MASK)]));
         }
+    }
+}
+
+#[inline(always)]
+fn write_change(offset: u8, count: i64, out: &mut Vec<u8>) {
+    if count.unsigned_abs() < 0x40 {
+        // Additions and retractions come in no order that could be predicted.
+        let bytes = [offset | if count == 1 { 0 } else { HAS_COUNT }, (count << 1 ^ count >> 63) as u8];
+        varint::put_prefix(out, bytes, 1 + usize::from(count != 1));
+    } else {
+        out.push(offset | HAS_COUNT);
+        varint::put_signed(out, count);
     }
 }
 

@@ -6,11 +6,11 @@ use std::cmp::Ordering;
 
 use freshet_plan::TotalsCall;
 use freshet_rows::{Codec, varint};
-use freshet_state::Key;
+use freshet_state::{Key, append, compare};
 use smallvec::SmallVec;
 
 use super::Accumulation;
-use super::bags::Bags;
+use super::bags::{BagKey, Bags};
 use super::exact::Exact;
 use super::vector::{Slots, Vector};
 
@@ -26,6 +26,7 @@ pub struct Schema {
     presences: Option<Vec<usize>>,
     /// It has rankings. The sums of one whose view has gone need not be kept right.
     is_ranked: bool,
+    has_bags: bool,
 }
 
 impl Schema {
@@ -41,6 +42,7 @@ impl Schema {
             unsummed: (0..calls.len()).filter(|call| slots.of_call[*call].is_empty()).collect(),
             presences: presences.filter(|presences| !presences.is_empty()),
             is_ranked: !totals.rankings.is_empty(),
+            has_bags: calls.iter().any(|(_, accumulation)| matches!(accumulation, Accumulation::Bag(_))),
             calls,
             slots,
         }
@@ -65,16 +67,28 @@ impl Schema {
         let was_modest = old.as_mut().is_none_or(|old| new.sums.add(&self.slots, &mut old.shown));
         new.sums.write(&self.slots, &mut new.shown);
         new.stays_modest = was_modest && new.sums.is_modest();
-        let take = |part: &mut &'r [u8]| -> &'a [u8] { take_bytes(part) };
+        if self.has_bags {
+            check_size(&new.hidden);
+        }
         for &index in &self.unsummed {
-            if let (call, Accumulation::Bag(fields)) = &self.calls[index] {
-                check_size(&new.hidden);
-                let mut own = SmallVec::<[_; 8]>::new();
-                parts.iter_mut().map(take).filter(|part| !part.is_empty()).for_each(|part| own.push(part));
-                bags.update((key, index), (call, fields), &own, &mut old, new);
+            let mut own = SmallVec::<[&'a [u8]; 4]>::new();
+            for part in &mut *parts {
+                if let part @ [_, ..] = take_bytes(part) {
+                    own.push(part);
+                }
+            }
+            let result = old.as_mut().map_or(&[][..], |old| take_bytes(&mut old.shown));
+            let (call, Accumulation::Bag(fields)) = &self.calls[index] else {
+                let least = |a: &'a [u8], b| if a.is_empty() || compare(b, a).is_lt() { b } else { a };
+                put_bytes(&mut new.shown, own.iter().copied().fold(result, least));
+                continue;
+            };
+            let note = old.as_mut().map_or(&[][..], |old| take_bytes(&mut old.hidden));
+            if own.is_empty() {
+                put_bytes(&mut new.hidden, note);
+                put_bytes(&mut new.shown, result);
             } else {
-                let values = parts.iter_mut().map(take).chain(old.as_mut().map(|old| take_bytes(&mut old.shown)));
-                varint::put_bytes(&mut new.shown, values.filter(|value| !value.is_empty()).min().unwrap_or_default());
+                bags.update(BagKey { group: key, call: index }, (call, fields), (result, note), &own, new);
             }
         }
         new.is_impossible |= self.is_impossible(rows, &new.sums);
@@ -133,7 +147,14 @@ fn take_number(bytes: &mut &[u8], other: &mut Option<Exact>) -> i128 {
     Exact::take_plain(bytes).unwrap_or_else(|| take_other(bytes, other)).into()
 }
 
-#[inline]
+/// As [`varint::put_bytes`], and quicker for few bytes.
+#[inline(always)]
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    varint::put(out, bytes.len() as u64);
+    append(out, bytes);
+}
+
+#[inline(always)]
 pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
     varint::take_bytes(bytes).expect("a whole record")
 }

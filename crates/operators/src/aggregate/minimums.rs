@@ -4,11 +4,11 @@
 //! [`crate::heap`], if they have no ranks, as texts and very large `numeric`s have none, or if it comes from a store of format 2.
 
 use freshet_rows::{Changes, Field, varint};
-use freshet_state::{Key, Tables};
+use freshet_state::Tables;
 
-use super::bags::{PAGES, RANK_PAGES};
+use super::bags::{BagKey, PAGES, RANK_PAGES};
 use super::extremes::{self, RankHeaps, Ranks, is_note_of_ranks};
-use super::group::{Written, take_bytes};
+use super::group::{Written, put_bytes, take_bytes};
 use crate::heap::{Head, Heaps};
 
 pub struct Minimums<'a> {
@@ -16,39 +16,42 @@ pub struct Minimums<'a> {
     of_ranks: RankHeaps<'a>,
     of_values: Option<Heaps<'a>>,
     changes: Changes,
+    key: Vec<u8>,
     note: Vec<u8>,
 }
 
 impl<'a> Minimums<'a> {
     pub fn new(tables: Tables<'a>) -> Self {
-        let (of_values, changes, note) = Default::default();
-        Self { tables, of_ranks: RankHeaps::new(tables, RANK_PAGES), of_values, changes, note }
+        let (of_values, changes, key, note) = Default::default();
+        Self { tables, of_ranks: RankHeaps::new(tables, RANK_PAGES), of_values, changes, key, note }
     }
 
     /// Applies the records' parts to a call that had this result and note, and writes the new ones.
-    #[inline]
+    #[inline(always)]
     pub fn update(
         &mut self,
-        key: Key,
+        bag: BagKey,
         field: Field,
         (result, note): (&[u8], &[u8]),
         parts: &[&[u8]],
         new: &mut Written,
     ) {
-        let are_ranks = is_note_of_ranks(note) && parts.iter().all(|part| Ranks::read(part).is_some());
+        let are_ranks = is_note_of_ranks(note) && parts.iter().all(|part| Ranks::are_in(part));
         let least = || if result.is_empty() { Some(None) } else { extremes::decode(field, result).map(Some) };
-        let Some(least) = are_ranks.then(least).flatten() else {
-            return self.update_values(key, field, (result, note), parts, new);
+        let Some(old) = are_ranks.then(least).flatten() else {
+            return self.update_values(bag, field, (result, note), parts, new);
         };
-        let tail = self.of_ranks.open(least, note);
-        parts.iter().filter_map(|part| Ranks::read(part)).for_each(|ranks| self.of_ranks.change(key, ranks));
-        let least = varint::put_written(&mut new.hidden, |note| self.of_ranks.close(key, tail, note));
-        extremes::write_value(field, least, &mut new.shown);
+        let least = varint::put_written(&mut new.hidden, |out| self.of_ranks.update(bag, (old, note), parts, out));
+        if least == old {
+            put_bytes(&mut new.shown, result);
+        } else {
+            extremes::write_value(field, least, &mut new.shown);
+        }
     }
 
     fn update_values(
         &mut self,
-        key: Key,
+        bag: BagKey,
         field: Field,
         (result, note): (&[u8], &[u8]),
         parts: &[&[u8]],
@@ -63,11 +66,10 @@ impl<'a> Minimums<'a> {
             self.changes.push(&value[..len], count);
         };
         if !note.is_empty() && is_note_of_ranks(note) {
-            let tail = self.of_ranks.open(extremes::decode(field, result), note);
-            self.of_ranks.drain(key, tail).iter().copied().for_each(&mut add_rank);
+            self.of_ranks.drain(bag, extremes::decode(field, result), note).iter().copied().for_each(&mut add_rank);
         }
         let heaps = self.of_values.get_or_insert_with(|| Heaps::new(self.tables.index(PAGES)));
-        let mut update = heaps.open(key, if is_note_of_ranks(note) { Head::default() } else { Head::read(note) });
+        let mut update = heaps.open(bag.write(&mut self.key), if is_note_of_ranks(note) { Head::default() } else { Head::read(note) });
         for part in parts {
             match Ranks::read(part) {
                 Some(ranks) => ranks.visit(&mut add_rank),
@@ -91,7 +93,7 @@ mod tests {
     use freshet_plan::{NodeId, Type, Value};
     use freshet_protocol::{Epoch, Vnode};
     use freshet_rows::Codec;
-    use freshet_state::State;
+    use freshet_state::{Key, State};
     use rand::prelude::*;
 
     use super::super::extremes::Extremes;
@@ -159,11 +161,11 @@ mod tests {
                 let (tables, mut new) = (state.tables(NodeId(0), Epoch(epoch)), Written::default());
                 let [result, note] =
                     [&old.shown, &old.hidden].map(|it| varint::take_bytes(&mut &it[..]).unwrap_or_default());
-                Minimums::new(tables).update(key, field, (result, note), &parts, &mut new);
+                Minimums::new(tables).update(BagKey { group: key, call: 0 }, field, (result, note), &parts, &mut new);
                 let best = if field.descending { model.last_key_value() } else { model.first_key_value() };
                 let best = best.map(|(value, _)| encoded(field, *value)).unwrap_or_default();
                 assert_eq!(take_bytes(&mut &new.shown[..]), best, "seed {seed}, epoch {epoch}");
-                let [ranks, values] = [RANK_PAGES, PAGES].map(|slot| tables.index(slot).rows(key).size());
+                let [ranks, values] = [RANK_PAGES, PAGES].map(|slot| tables.index(slot).rows(Key::new(Vnode(0), b"key\0")).size());
                 assert!(ranks <= 400 * pace + 8192, "seed {seed} has {ranks} bytes in epoch {epoch}");
                 assert!(!model.is_empty() || (ranks, values, &new.hidden[..]) == (0, 0, &[0]), "seed {seed}");
                 old = new;

@@ -23,6 +23,7 @@ mod pruning;
 mod quantile;
 mod ranking;
 mod results;
+mod sieve;
 mod sliding;
 mod tallies;
 mod totals;

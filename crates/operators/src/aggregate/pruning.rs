@@ -12,11 +12,12 @@
 use std::collections::BTreeMap;
 
 use foldhash::fast::FixedState;
-use freshet_protocol::Vnode;
+use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::varint;
 use freshet_state::{Key, Map, PREFETCH_KEYS, Tables, Update, compare};
 use hashbrown::HashSet;
 
+use super::blocks::offsets;
 use super::group::{Schema, Stored};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
@@ -142,6 +143,11 @@ impl<'a> Pruning<'a> {
         Ok(())
     }
 
+    /// For each output, the greatest rank that it may show. Only [`Pruning::admit`] and [`Pruning::close`] change those.
+    pub fn greatest_ranks(&self) -> impl Iterator<Item = i64> {
+        self.cache.outputs.iter().map(|output| if output.bound.key.is_some() { output.bound.rank } else { i64::MAX })
+    }
+
     /// Passes on those of these changes that are shown.
     pub fn admit(&mut self, changes: &Results, groups: &Map, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut gains = vec![0; changes.len()];
@@ -164,9 +170,10 @@ impl<'a> Pruning<'a> {
 
     /// Stores the bounds in those of these vnodes that lack them. It must be called before a vnode gets its first group.
     pub fn enter(&mut self, vnodes: impl Iterator<Item = Vnode>) {
-        let mut last = None;
-        let vnodes = vnodes.filter(|vnode| last.replace(*vnode) != last);
-        let fresh: Vec<Vnode> = vnodes.filter(|vnode| self.cache.vnodes.insert(*vnode)).collect();
+        let mut is_met = [0u64; VNODES / 64 + 1];
+        vnodes.for_each(|vnode| is_met[vnode.index() / 64] |= 1 << (vnode.index() % 64));
+        let vnodes = (0..).zip(is_met).flat_map(|(word, bits)| offsets(bits).map(move |bit| 64 * word + u16::from(bit)));
+        let fresh: Vec<Vnode> = vnodes.map(Vnode).filter(|vnode| self.cache.vnodes.insert(*vnode)).collect();
         if !fresh.is_empty() {
             self.store_bounds(fresh);
         }

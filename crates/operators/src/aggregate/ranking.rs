@@ -90,6 +90,16 @@ impl Ranking {
         }
     }
 
+    /// The aggregate call that the first sort key consists of, if it is just a call, and how that key sorts.
+    pub fn ranked_call(&self) -> Option<(usize, Field)> {
+        self.ranked_call.zip(self.order.fields().first().copied())
+    }
+
+    /// Whether [`Ranking::check`] has anything to do.
+    pub fn has_checks(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
     /// The fewest rows that a new bound shows.
     pub fn least_target(&self) -> usize {
         self.wanted + self.wanted / 2 + SPARE_ROWS

@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use freshet_protocol::Vnode;
 use freshet_rows::{Batch, Codec};
 use freshet_scalar::Error;
-use freshet_state::{Key, append};
+use freshet_state::{Key, append_all};
 
 use super::bags::result_field;
 use super::exact::Exact;
@@ -17,7 +17,7 @@ use super::group::{Schema, take_bytes};
 /// In a field whose NULLs come last.
 const NULL: &[u8] = &[0xff];
 
-/// What [`super::vector::Place::read`] may read beyond the last row.
+/// It follows the last row, so that [`super::vector::Place::read`] is quick for that too.
 const PADDING: [u8; 8] = [0; 8];
 
 /// Rows, each as its key and what is shown of its state.
@@ -46,8 +46,7 @@ impl Unfinished {
     #[inline]
     pub fn push(&mut self, vnode: Vnode, key: &[u8], shown: &[u8], count: i64) {
         self.rows.push(Row { key: self.bytes.len(), state: self.bytes.len() + key.len(), count, vnode });
-        append(&mut self.bytes, key);
-        append(&mut self.bytes, shown);
+        append_all(&mut self.bytes, [key, shown]);
     }
 
     pub fn clear(&mut self) {

@@ -1,11 +1,8 @@
 //! One aggregate's groups.
 
-use std::hash::BuildHasher;
-
-use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
 use freshet_rows::{Batch, varint};
-use freshet_state::{Key, Map, Tables, Update, append, compare};
+use freshet_state::{Key, Map, Tables, Update, append_all, equal};
 
 use super::bags::{Bags, PAGES, RANK_PAGES, VALUES};
 use super::group::{Schema, Stored, Written, take_bytes};
@@ -13,6 +10,7 @@ use super::messages::PartialRecords;
 use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
 use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
+use super::sieve::Sieve;
 use crate::sizes::BATCH_ROWS;
 use crate::{Context, Division, Emit, Forget, Horizon, Operator, Outbox, OverBudget, Record, Slots, Watermarks};
 
@@ -32,6 +30,7 @@ pub struct Totals {
     schema: Schema,
     /// One for each output. Without any there is one output, which has all rows.
     rankings: Vec<Ranking>,
+    sieve: Option<Sieve>,
     /// As [`freshet_plan::Ranking::salts`].
     salts: usize,
     cache: Cache,
@@ -39,14 +38,13 @@ pub struct Totals {
 
 impl Totals {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
+        let rankings = totals.rankings.iter().zip(0..);
+        let rankings = Vec::from_iter(rankings.map(|(ranking, output)| Ranking::new(ranking, output, totals.group.len())));
+        let schema = Schema::new(totals);
         Self {
-            schema: Schema::new(totals),
-            rankings: totals
-                .rankings
-                .iter()
-                .zip(0..)
-                .map(|(ranking, output)| Ranking::new(ranking, output, totals.group.len()))
-                .collect(),
+            sieve: Sieve::new(&schema, &rankings),
+            schema,
+            rankings,
             salts: totals.rankings.first().map_or(1, |ranking| ranking.salts.into()),
             cache: Cache::default(),
         }
@@ -94,7 +92,7 @@ impl Operator for Totals {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let Self { schema, rankings, cache, .. } = self;
+        let Self { schema, rankings, sieve, cache, .. } = self;
         let ByKey { keys, latest, earlier } = &ByKey::new(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables, schema.append_only));
         let mut pruning = rankings.first().map(|_| Pruning::new(schema, rankings, cache, context.tables));
@@ -104,8 +102,11 @@ impl Operator for Totals {
         }
         let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE.get() } else { BATCH_ROWS.get() };
         let (mut changed, mut new, mut parts) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
+        let mut bounds = Vec::new();
         for (keys, latest) in keys.chunks(groups.prefetch_keys()).zip(latest.chunks(groups.prefetch_keys())) {
             groups.prefetch(keys);
+            bounds.clear();
+            bounds.extend(pruning.iter().flat_map(Pruning::greatest_ranks));
             for (&key, &latest) in keys.iter().zip(latest) {
                 groups.update(key, |old, state| {
                     parts.clear();
@@ -118,14 +119,19 @@ impl Operator for Totals {
                     let has_rows = schema.merge(key, old, &mut parts, &mut bags, &mut new);
 
                     let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
-                    if before.zip(after).is_none_or(|(before, after)| compare(before, after).is_ne()) {
+                    if before.zip(after).is_none_or(|(before, after)| !equal(before, after)) {
                         changed.may_have_large_sums |= !new.stays_modest;
-                        before.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, -1));
-                        after.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, 1));
+                        let sieve = sieve.as_ref().filter(|_| new.stays_modest);
+                        for (shown, count) in [(before, -1), (after, 1)] {
+                            if let Some(shown) = shown
+                                && !sieve.is_some_and(|sieve| sieve.is_past(schema, shown, &bounds))
+                            {
+                                changed.push(key.vnode(), key.bytes(), shown, count);
+                            }
+                        }
                     }
                     varint::put(state, new.hidden.len() as u64);
-                    append(state, &new.hidden);
-                    append(state, &new.shown);
+                    append_all(state, [&new.hidden, &new.shown]);
                     if has_rows { Update::Put } else { Update::Remove }
                 });
             }
@@ -202,7 +208,7 @@ impl<'a> ByKey<'a> {
         let (mut keys, mut latest) = (Vec::<Key>::with_capacity(all.len()), Vec::with_capacity(all.len()));
         let mut earlier = vec![None; all.len()];
         for (at, key) in all.enumerate() {
-            let mut place = FixedState::default().hash_one(key) as usize & (known.len() - 1);
+            let mut place = key.short_hash() as usize & (known.len() - 1);
             while keys.get(known[place] as usize).is_some_and(|other| *other != key) {
                 place = (place + 1) & (known.len() - 1);
             }

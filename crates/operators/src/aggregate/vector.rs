@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use super::Accumulation;
 use super::exact::Exact;
 use super::group::take_bytes;
+use crate::select::short_word;
 
 const HAS_EXCEPTIONS: u8 = 1 << 4;
 
@@ -52,7 +53,7 @@ impl Slots {
     }
 
     /// Takes the vector off the front of these bytes, and returns its exceptions.
-    #[inline]
+    #[inline(always)]
     pub fn pass<'a>(&self, bytes: &mut &'a [u8]) -> Exceptions<'a> {
         let header = bytes[0];
         let (counts, totals) = widths(header);
@@ -76,13 +77,14 @@ pub struct Place {
 }
 
 impl Place {
-    /// The slot's packed number in the vector at the front of these bytes. At least 8 bytes must follow the vector.
-    #[inline]
+    /// The slot's packed number in the vector at the front of these bytes. It is quickest if 8 bytes follow the vector.
+    #[inline(always)]
     pub fn read(self, vector: &[u8]) -> i64 {
         let (counts, totals) = widths(vector[0]);
         let unused_bits = 64 - 8 * if self.is_total { totals } else { counts };
         let number = &vector[1 + self.counts * counts + self.totals * totals..];
-        i64::from_le_bytes(*number.first_chunk().expect("padding follows the vector")) << unused_bits >> unused_bits
+        let word = number.first_chunk().map_or_else(|| short_word(number) as i64, |word| i64::from_le_bytes(*word));
+        word << unused_bits >> unused_bits
     }
 }
 
@@ -121,7 +123,7 @@ impl Vector {
         if self.integers.len() != slots.len {
             self.integers.resize(slots.len, 0);
         }
-        self.integers.fill(0);
+        each(slots.len, |slot| self.integers[slot] = 0);
         self.exceptions.clear();
     }
 
@@ -190,7 +192,7 @@ impl Vector {
         self.exceptions.sort_unstable_by_key(|(slot, _)| *slot);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, slots: &Slots, out: &mut Vec<u8>) {
         let magnitudes =
             |integers: &[i64]| (magnitude(&integers[..slots.counts]), magnitude(&integers[slots.counts..]));
@@ -222,13 +224,26 @@ impl Vector {
     }
 }
 
+/// Visits the positions below `len`. Most vectors are so short that setting up a loop of vector instructions would take longer.
+#[inline(always)]
+fn each(len: usize, mut visit: impl FnMut(usize)) {
+    const UNROLLED_MAX: usize = 4;
+    if len > UNROLLED_MAX {
+        return (0..len).for_each(visit);
+    }
+    for at in 0..UNROLLED_MAX {
+        if at == len {
+            break;
+        }
+        visit(at);
+    }
+}
+
 /// A number that has as many bits as the largest of these has beside its sign.
 #[inline]
 fn magnitude(integers: &[i64]) -> u64 {
     let mut bits = 0;
-    for integer in integers {
-        bits |= (integer ^ (integer >> 63)) as u64;
-    }
+    each(integers.len(), |at| bits |= (integers[at] ^ (integers[at] >> 63)) as u64);
     bits
 }
 
@@ -242,9 +257,7 @@ fn add_packed(sums: &mut [i64], packed: &[u8], width: usize) {
     #[inline(always)]
     fn add<const WIDTH: usize>(sums: &mut [i64], packed: &[u8], widen: impl Fn([u8; WIDTH]) -> i64) {
         let numbers = &packed.as_chunks().0[..sums.len()];
-        for at in 0..sums.len() {
-            sums[at] += widen(numbers[at]);
-        }
+        each(sums.len(), |at| sums[at] += widen(numbers[at]));
     }
     match width {
         1 => add(sums, packed, |number| i8::from_le_bytes(number).into()),

@@ -94,7 +94,7 @@ impl Operator for Distinct {
             } else {
                 spread.vnode(block, entropy, None)
             };
-            outbox.send(vnode, &[if self.paging == Paging::None { without_value } else { record }]);
+            outbox.send(vnode, &[without_value, &[if self.paging == Paging::None { value.marked() } else { value.0 }]]);
         }
     }
 
@@ -105,8 +105,10 @@ impl Operator for Distinct {
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let edits = records.iter().map(|&Record { vnode, mut bytes, .. }| {
             let block = take_bytes(&mut bytes);
-            let (value, changes) =
-                if self.paging == Paging::None { (LastValue::default(), bytes) } else { take_last_value(bytes) };
+            let (value, changes) = match take_last_value(bytes) {
+                (value, _) if self.paging == Paging::None && value.0 != value.marked() => (LastValue::default(), bytes),
+                taken => taken,
+            };
             Edit { vnode, block, value, changes }
         });
         let (mut rows, mut sizes) = (ChangedRows::default(), ChangedSizes::default());

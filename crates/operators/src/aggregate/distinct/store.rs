@@ -123,9 +123,9 @@ impl<'a> Store<'a> {
     /// Makes the edits, of which a block may have any number.
     pub fn edit<'e>(&mut self, edits: impl ExactSizeIterator<Item = Edit<'e>>) -> Vec<Changed<'e>> {
         let mut changed = Vec::with_capacity(edits.len());
-        let [mut paged, mut loose] = [(); 2].map(|()| Vec::with_capacity(edits.len()));
-        for edit in edits {
-            if self.paging.has_page(edit.value) { &mut paged } else { &mut loose }.push(edit);
+        let (mut paged, mut loose) = (Vec::new(), Vec::from_iter(edits));
+        if self.paging != Paging::None {
+            paged.extend(loose.extract_if(.., |edit| self.paging.has_page(edit.value)));
         }
         self.edit_level(0, &paged, &mut changed);
         if !loose.is_empty() {
@@ -351,7 +351,7 @@ fn entries_gained(old: &[u8], new: &[u8]) -> i64 {
 }
 
 /// `update` gets each key, its last position, its old value and a buffer for its new one. An empty value stands for none.
-#[inline]
+#[inline(always)]
 fn update_each(tables: Tables, slot: u8, keys: &ByKey, mut update: impl FnMut(Key, usize, &[u8], &mut Vec<u8>)) {
     let mut map = tables.map(slot);
     for (keys, latest) in keys.keys.chunks(map.prefetch_keys()).zip(keys.latest.chunks(map.prefetch_keys())) {

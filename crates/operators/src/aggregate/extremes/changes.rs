@@ -27,6 +27,19 @@ pub struct Ranks<'a> {
 }
 
 impl<'a> Ranks<'a> {
+    /// Whether a part has ranks, and not encoded values.
+    #[inline]
+    pub fn are_in(part: &[u8]) -> bool {
+        part.first() == Some(&OF_RANKS)
+    }
+
+    /// The part's only change, if it has just one.
+    #[inline(always)]
+    pub(super) fn only(mut self) -> Option<Entry> {
+        let first = (self.pages.is_empty() && !self.listed.is_empty()).then(|| list::take(0, &mut self.listed))?;
+        self.listed.is_empty().then_some(first)
+    }
+
     /// `None` if the part has encoded values.
     #[inline]
     pub fn read(part: &'a [u8]) -> Option<Self> {

@@ -13,10 +13,11 @@
 //! A heap with one copy of one rank has an empty note, since that rank is the result.
 
 use freshet_rows::{Changes, key_hash, varint};
-use freshet_state::{Index, Key, Tables};
+use freshet_state::{Index, Key, Tables, append, append_all};
 
 use super::changes::net_by_hash;
 use super::{Entry, OF_RANKS, Ranks, list};
+use crate::aggregate::bags::BagKey;
 use crate::counts;
 
 /// So many ranks are left in a head that has grown to more than twice that, and a head that has run out gets as many.
@@ -41,7 +42,7 @@ pub fn is_note_of_ranks(note: &[u8]) -> bool {
     note.first().is_none_or(|first| *first == OF_RANKS)
 }
 
-/// One heap for each key. One at a time is opened, changed and closed.
+/// One heap for each key.
 pub struct RankHeaps<'a> {
     pages: Pages<'a>,
     /// The old head and the changes, in no order.
@@ -51,7 +52,8 @@ pub struct RankHeaps<'a> {
     bound: Option<i64>,
     /// As a note has it, if the heap has pages.
     unchecked_bytes_left: Option<i64>,
-    page: Vec<u8>,
+    /// The front of the new tail.
+    tail: Vec<u8>,
 }
 
 /// An index that is opened when it is first needed. Most calls touch no page.
@@ -59,95 +61,140 @@ struct Pages<'a> {
     tables: Tables<'a>,
     slot: u8,
     index: Option<Index<'a>>,
+    key: Vec<u8>,
 }
 
 impl<'a> Pages<'a> {
-    fn open(&mut self) -> &mut Index<'a> {
-        self.index.get_or_insert_with(|| self.tables.index(self.slot))
+    /// With the key of a heap's pages.
+    fn open(&mut self, bag: BagKey) -> (&mut Index<'a>, Key<'_>) {
+        (self.index.get_or_insert_with(|| self.tables.index(self.slot)), bag.write(&mut self.key))
     }
 }
 
 /// A list that has not been read, and the rank that it starts from.
 #[derive(Clone, Copy, Default)]
-pub struct Tail<'b>(i64, &'b [u8]);
+struct Tail<'b>(i64, &'b [u8]);
 
 impl<'a> RankHeaps<'a> {
     /// The pages are in the index that has this slot.
     pub fn new(tables: Tables<'a>, slot: u8) -> Self {
-        let (entries, spilled, bound, unchecked_bytes_left, page) = Default::default();
-        Self { pages: Pages { tables, slot, index: None }, entries, spilled, bound, unchecked_bytes_left, page }
+        let (entries, spilled, bound, unchecked_bytes_left, tail) = Default::default();
+        Self { pages: Pages { tables, slot, index: None, key: Vec::new() }, entries, spilled, bound, unchecked_bytes_left, tail }
     }
 
-    /// Reads a heap's head, given its least rank and its note.
-    #[inline]
-    pub fn open<'b>(&mut self, least: Option<i64>, note: &'b [u8]) -> Tail<'b> {
-        self.entries.clear();
-        (self.bound, self.unchecked_bytes_left) = (None, None);
-        let (Some(mut last), Some((&[_, header], mut rest))) = (least, note.split_first_chunk()) else {
-            self.entries.extend(least.map(|rank| (rank, 1)));
-            return Tail::default();
-        };
-        if header & HAS_PAGES != 0 {
-            self.unchecked_bytes_left = varint::take_signed(&mut rest);
+    /// Applies parts that [have ranks](Ranks::are_in) to the heap that has this least rank and note. Appends its new note, and returns
+    /// its new least rank.
+    #[inline(always)]
+    pub fn update(
+        &mut self,
+        key: BagKey,
+        (least, note): (Option<i64>, &[u8]),
+        parts: &[&[u8]],
+        out: &mut Vec<u8>,
+    ) -> Option<i64> {
+        // Where groups are many, most have one row.
+        if let ([], [part]) = (note, parts) {
+            match (least, Ranks::read(part).and_then(Ranks::only)) {
+                (None, Some((rank, 1))) => return Some(rank),
+                (Some(least), Some((rank, -1))) if rank == least => return None,
+                _ => {}
+            }
         }
-        for _ in 0..header & !HAS_PAGES {
-            let entry = list::take(last, &mut rest);
-            self.entries.push(entry);
-            last = entry.0;
-        }
-        self.bound = (!rest.is_empty()).then(|| list::take(last, &mut rest).0);
-        Tail(self.bound.unwrap_or(0), rest)
+        self.update_any(key, (least, note), parts, out)
     }
 
-    #[inline]
-    pub fn change(&mut self, key: Key, changes: Ranks) {
-        list::visit(0, changes.listed, |entry| self.entries.push(entry));
-        for page in changes.pages() {
-            self.lower_bound(list::open_page(page).0);
-            self.file(key, page);
+    fn update_any(
+        &mut self,
+        key: BagKey,
+        (least, note): (Option<i64>, &[u8]),
+        parts: &[&[u8]],
+        out: &mut Vec<u8>,
+    ) -> Option<i64> {
+        let (head, mut tail) = self.open(least, note);
+        let (head_len, bound) = (self.entries.len(), self.bound);
+        for changes in parts.iter().filter_map(|part| Ranks::read(part)) {
+            list::visit(0, changes.listed, |entry| {
+                let is_spilled = bound.is_some_and(|bound| entry.0 >= bound);
+                if is_spilled { &mut self.spilled } else { &mut self.entries }.push(entry);
+            });
+            for page in changes.pages() {
+                self.lower_bound(list::open_page(page).0);
+                self.file(key, page);
+            }
         }
-    }
-
-    /// Appends the heap's new note, and returns its least rank.
-    #[inline]
-    pub fn close(&mut self, key: Key, mut tail: Tail, note: &mut Vec<u8>) -> Option<i64> {
-        self.settle_head();
+        let mut has_same_head = self.entries.len() == head_len && self.bound == bound && !head.is_empty();
+        if !has_same_head {
+            self.settle_head(bound);
+        }
         let is_wasteful = self.unchecked_bytes_left.is_some_and(|left| left < 0) && self.check(key);
         if is_wasteful || self.entries.is_empty() && self.bound.is_some() {
             self.entries.append(&mut self.spilled);
             self.refill(key, std::mem::take(&mut tail), if is_wasteful { usize::MAX } else { HEAD_VALUES_MIN });
+            has_same_head = false;
         }
+        self.close(key, has_same_head.then_some(head), tail, out)
+    }
+
+    /// Reads a heap's head, given its least rank and its note. Returns the list of its head and its bound, and its tail.
+    #[inline(always)]
+    fn open<'b>(&mut self, least: Option<i64>, note: &'b [u8]) -> (&'b [u8], Tail<'b>) {
+        self.entries.clear();
+        self.spilled.clear();
+        (self.bound, self.unchecked_bytes_left) = (None, None);
+        let (Some(mut last), Some((&[_, header], mut rest))) = (least, note.split_first_chunk()) else {
+            least.inspect(|rank| self.entries.push((*rank, 1)));
+            return Default::default();
+        };
+        if header & HAS_PAGES != 0 {
+            self.unchecked_bytes_left = varint::take_signed(&mut rest);
+        }
+        let list = rest;
+        self.entries.extend((0..header & !HAS_PAGES).map(|_| {
+            let entry = list::take(last, &mut rest);
+            last = entry.0;
+            entry
+        }));
+        self.bound = (!rest.is_empty()).then(|| list::take(last, &mut rest).0);
+        (&list[..list.len() - rest.len()], Tail(self.bound.unwrap_or(0), rest))
+    }
+
+    /// Appends the heap's new note, and returns its least rank. The list of its head and its bound is given if it is as it was.
+    #[inline(always)]
+    fn close(&mut self, key: BagKey, head: Option<&[u8]>, mut tail: Tail, note: &mut Vec<u8>) -> Option<i64> {
         let &(least, count) = self.entries.first()?;
         if self.bound.is_none() && self.entries.len() == 1 && count == 1 {
             return Some(least);
         }
-        // The tail is written as a page, which it becomes if it is long.
-        let (head_len, mut page) = (self.entries.len() as u8, std::mem::take(&mut self.page));
-        let mut tail = tail;
+        let (head_len, mut list) = (self.entries.len() as u8, std::mem::take(&mut self.tail));
+        list.clear();
         if let Some(bound) = self.bound {
             self.entries.push((bound, 1));
             if !self.spilled.is_empty() || bound != tail.0 {
-                self.spilled.extend((!tail.1.is_empty()).then(|| list::take(tail.0, &mut tail.1)));
-                page.clear();
-                list::begin_page(bound, &mut page);
-                list::write(bound, &self.spilled, &mut page);
-                page.extend_from_slice(tail.1);
-                tail = Tail(bound, list::open_page(&page).1);
+                if !tail.1.is_empty() {
+                    self.spilled.push(list::take(tail.0, &mut tail.1));
+                }
+                list::write(bound, &self.spilled, &mut list);
             }
-            if tail.1.len() > TAIL_BYTES_MAX {
-                self.file_tail(key, std::mem::take(&mut tail));
+            if list.len() + tail.1.len() > TAIL_BYTES_MAX {
+                append(&mut list, std::mem::take(&mut tail.1));
+                self.file_tail(key, Tail(bound, &list));
+                list.clear();
             }
         }
-        note.extend([OF_RANKS, head_len | self.unchecked_bytes_left.map_or(0, |_| HAS_PAGES)]);
+        append(note, &[OF_RANKS, head_len | self.unchecked_bytes_left.map_or(0, |_| HAS_PAGES)]);
         self.unchecked_bytes_left.inspect(|left| varint::put_signed(note, *left));
-        list::write(least, &self.entries, note);
-        note.extend_from_slice(tail.1);
-        self.page = page;
+        match head {
+            Some(head) => append(note, head),
+            None => list::write(least, &self.entries, note),
+        }
+        append_all(note, [&list, tail.1]);
+        self.tail = list;
         Some(least)
     }
 
-    /// Removes all of the open heap's pages, and returns its ranks.
-    pub fn drain(&mut self, key: Key, tail: Tail) -> &[Entry] {
+    /// Removes all pages of the heap that has this least rank and note, and returns its ranks.
+    pub fn drain(&mut self, key: BagKey, least: Option<i64>, note: &[u8]) -> &[Entry] {
+        let (_, tail) = self.open(least, note);
         list::visit(tail.0, tail.1, |entry| self.entries.push(entry));
         self.take_pages(key, usize::MAX);
         &self.entries
@@ -158,12 +205,11 @@ impl<'a> RankHeaps<'a> {
         self.bound = Some(self.bound.map_or(rank, |bound| bound.min(rank)));
     }
 
-    /// Leaves the new head in `entries`, and all others in `spilled`.
-    #[inline]
-    fn settle_head(&mut self) {
+    /// Leaves the new head in `entries`, all of which are below the `former` bound, and moves the others to `spilled`.
+    #[inline(always)]
+    fn settle_head(&mut self, former: Option<i64>) {
         let Self { entries, spilled, .. } = self;
-        spilled.clear();
-        if let Some(bound) = self.bound {
+        if let Some(bound) = self.bound.filter(|_| self.bound != former) {
             spilled.extend(entries.extract_if(.., |entry| entry.0 >= bound));
         }
         net(entries);
@@ -173,12 +219,13 @@ impl<'a> RankHeaps<'a> {
         }
     }
 
-    fn file(&mut self, key: Key, page: &[u8]) {
-        self.pages.open().append(key, page, 1);
+    fn file(&mut self, key: BagKey, page: &[u8]) {
+        let (index, key) = self.pages.open(key);
+        index.append(key, page, 1);
         *self.unchecked_bytes_left.get_or_insert(CHECKED_BYTES_MIN) -= page.len() as i64;
     }
 
-    fn file_tail(&mut self, key: Key, tail: Tail) {
+    fn file_tail(&mut self, key: BagKey, tail: Tail) {
         let mut entries = std::mem::take(&mut self.spilled);
         entries.clear();
         list::visit(tail.0, tail.1, |entry| entries.push(entry));
@@ -188,7 +235,7 @@ impl<'a> RankHeaps<'a> {
     }
 
     /// The first page has at most `len` of the entries, and the later ones ever more.
-    fn file_sorted(&mut self, key: Key, mut entries: &[Entry], mut len: usize) {
+    fn file_sorted(&mut self, key: BagKey, mut entries: &[Entry], mut len: usize) {
         let mut page = Vec::with_capacity(4 * entries.len().min(PAGE_VALUES_MAX) + 16);
         while let Some(paged @ &[(least, _), ..]) = entries.split_off(..len.min(entries.len())) {
             page.clear();
@@ -201,10 +248,10 @@ impl<'a> RankHeaps<'a> {
 
     /// Moves the first pages to the entries, until those have so many ranks below the next page or so many pages were taken.
     /// Nets the entries, and makes the next page's least rank the bound.
-    fn take_pages(&mut self, key: Key, wanted: usize) {
+    fn take_pages(&mut self, key: BagKey, wanted: usize) {
         self.bound = None;
         if self.unchecked_bytes_left.is_some() {
-            let (index, mut taken) = (self.pages.open(), Changes::default());
+            let ((index, key), mut taken) = (self.pages.open(key), Changes::default());
             for (position, (page, copies)) in index.rows(key).iter().enumerate() {
                 let least = list::open_page(page).0;
                 let has_enough = || self.entries.iter().filter(|entry| entry.0 < least).count() >= wanted;
@@ -230,7 +277,7 @@ impl<'a> RankHeaps<'a> {
 
     /// Makes a new head from all entries, the tail and as many pages as that takes. What is left over goes to sorted pages.
     #[cold]
-    fn refill(&mut self, key: Key, tail: Tail, mut pages: usize) {
+    fn refill(&mut self, key: BagKey, tail: Tail, mut pages: usize) {
         list::visit(tail.0, tail.1, |entry| self.entries.push(entry));
         let unchecked_bytes_left = self.unchecked_bytes_left.unwrap_or(CHECKED_BYTES_MIN);
         let complete = loop {
@@ -252,8 +299,9 @@ impl<'a> RankHeaps<'a> {
 
     /// Whether a sample of the ranks says that netting all pages would free much. It also sets the time of the next check.
     #[cold]
-    fn check(&mut self, key: Key) -> bool {
-        let (pages, mut sample) = (self.pages.open().rows(key), Vec::new());
+    fn check(&mut self, key: BagKey) -> bool {
+        let (index, key) = self.pages.open(key);
+        let (pages, mut sample) = (index.rows(key), Vec::new());
         let (size, one_in) = (pages.size(), (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64);
         for (page, copies) in pages.iter() {
             list::visit_page(page, |(rank, count)| {

@@ -8,6 +8,7 @@
 use freshet_rows::varint;
 
 use super::Entry;
+use crate::select::short_word;
 
 /// The kinds. The first two have a count of 1 and of -1. The others are followed by their count, and the last one also by its
 /// rank, which is too far from the one before.
@@ -46,7 +47,7 @@ pub fn take(last: i64, bytes: &mut &[u8]) -> Entry {
     let len = 1 + usize::from(bytes[0] & 7);
     let word = match bytes.first_chunk() {
         Some(word) => u64::from_le_bytes(*word) & u64::MAX >> (64 - 8 * len),
-        None => bytes[..len].iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte)),
+        None => short_word(&bytes[..len]) as u64,
     };
     *bytes = &bytes[len..];
     let (kind, zigzag) = (word >> 3 & 3, word >> HEADER_BITS);
