@@ -175,7 +175,9 @@ impl<'a> Netting<'a> {
         let first_sum = |next: &Sum| (self.buckets[self.home(next.hash)][1] as usize).wrapping_sub(1);
         let unfetched = if self.sums.len() > CACHED_SUMS_MAX { &announced[..] } else { &[] };
         unfetched.iter().for_each(|next| prefetch(self.sums.as_ptr().wrapping_add(first_sum(next))));
-        unfetched.iter().filter_map(|next| self.sums.get(first_sum(next)))
+        unfetched
+            .iter()
+            .filter_map(|next| self.sums.get(first_sum(next)))
             .for_each(|sum| prefetch(sum.record.as_ptr()));
         for next in announced.drain(..) {
             self.add(next);

@@ -5,13 +5,12 @@
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
+use crate::memory::block_size;
 use crate::order::{Sorted, SortedBuf, compare};
 use crate::run::{RUN_BYTES_MAX, Run};
 
-/// A leaf is allocated once, with room to outgrow the limit by a row.
-const LEAF_BYTES: usize = RUN_BYTES_MAX + RUN_BYTES_MAX / 4;
-/// About what a leaf costs beyond its rows: its bound, its place in the tree and its spare capacity.
-const LEAF_OVERHEAD_BYTES: usize = 320;
+/// About what a leaf costs beyond its allocation: its bound, and its place in the tree.
+const LEAF_OVERHEAD_BYTES: usize = 80;
 /// Rows that begin alike have long bounds, each of which is a small allocation that can't go to the swap file. So a leaf is
 /// not split before it is this many times as long as its bound, of which at most [`RUN_BYTES_MAX`] count.
 const LEAF_BYTES_PER_BOUND_BYTE: usize = 32;
@@ -20,17 +19,28 @@ const LEAF_BYTES_PER_BOUND_BYTE: usize = 32;
 pub(crate) struct Tree {
     leaves: BTreeMap<SortedBuf, Vec<u8>>,
     size: usize,
+    /// Of all leaves.
+    capacity: usize,
 }
 
-fn leaf_of(run: Run) -> Vec<u8> {
-    let mut leaf = Vec::with_capacity(LEAF_BYTES.max(run.0.len()));
+/// Gives a leaf room for so many bytes, and for about one more row.
+fn resize(leaf: &mut Vec<u8>, bytes: usize) {
+    let capacity = block_size(bytes + bytes / 8);
+    leaf.shrink_to(capacity);
+    leaf.reserve_exact(capacity - leaf.len());
+}
+
+fn leaf_of(run: Run, bytes: usize) -> Vec<u8> {
+    let mut leaf = Vec::new();
+    resize(&mut leaf, bytes.max(run.0.len()));
     leaf.extend_from_slice(run.0);
     leaf
 }
 
 impl Tree {
     pub fn new(run: Run) -> Self {
-        Self { leaves: [(SortedBuf::default(), leaf_of(run))].into(), size: run.0.len() }
+        let leaf = leaf_of(run, 0);
+        Self { capacity: leaf.capacity(), leaves: [(SortedBuf::default(), leaf)].into(), size: run.0.len() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -42,7 +52,7 @@ impl Tree {
     }
 
     pub fn footprint(&self) -> usize {
-        self.size + self.leaves.len() * LEAF_OVERHEAD_BYTES
+        self.capacity + self.leaves.len() * LEAF_OVERHEAD_BYTES
     }
 
     /// Returns the row's new count.
@@ -58,25 +68,31 @@ impl Tree {
         scratch.clear();
         Run::write(scratch, row, count);
         self.size = self.size + scratch.len() - place.len();
+        self.capacity -= leaf.capacity();
         let len = leaf.len();
         let needed = len.max(len + scratch.len() - place.len());
         if needed > leaf.capacity() {
-            leaf.reserve_exact(needed - len + len / 4);
+            resize(leaf, needed);
         }
         leaf.resize(needed, 0);
         leaf.copy_within(place.end..len, place.start + scratch.len());
         leaf[place.start..][..scratch.len()].copy_from_slice(scratch);
         leaf.truncate(len + scratch.len() - place.len());
 
+        let mut high = None;
+        if Run(leaf).is_too_long() && leaf.len() > LEAF_BYTES_PER_BOUND_BYTE * bound.0.len().min(RUN_BYTES_MAX) {
+            // Rows often arrive in order. Cutting before a new last row then leaves full leaves behind.
+            high = Some(if is_last { split(leaf, place.start, RUN_BYTES_MAX) } else { split(leaf, leaf.len() / 2, 0) });
+            leaf.shrink_to(block_size(if is_last { leaf.len() } else { leaf.len() + leaf.len() / 8 }));
+        } else if 3 * leaf.len() < leaf.capacity() && leaf.len() < len {
+            resize(leaf, leaf.len());
+        }
+        self.capacity += leaf.capacity() + high.as_ref().map_or(0, |(_, high)| high.capacity());
         if leaf.is_empty() {
             let bound = bound.clone();
-            self.leaves.remove(&bound);
-        } else if Run(leaf).is_too_long() && leaf.len() > LEAF_BYTES_PER_BOUND_BYTE * bound.0.len().min(RUN_BYTES_MAX) {
-            // Rows often arrive in order. Cutting before a new last row then leaves full leaves behind.
-            let near = if is_last { place.start } else { leaf.len() / 2 };
-            let (bound, high) = split(leaf, near);
-            self.leaves.insert(bound, high);
+            self.capacity -= self.leaves.remove(&bound).map_or(0, |leaf| leaf.capacity());
         }
+        self.leaves.extend(high);
         count
     }
 
@@ -112,13 +128,13 @@ impl Tree {
                 leaf.get_mut().drain(..gone);
                 break;
             }
-            leaf.remove();
+            self.capacity -= leaf.remove().capacity();
         }
     }
 }
 
-/// Cuts a leaf of several rows near an offset, and returns the later part with its bound.
-fn split(leaf: &mut Vec<u8>, near: usize) -> (SortedBuf, Vec<u8>) {
+/// Cuts a leaf of several rows near an offset, and returns the later part with its bound. That gets room for at least so many bytes.
+fn split(leaf: &mut Vec<u8>, near: usize, bytes: usize) -> (SortedBuf, Vec<u8>) {
     let mut high = Run(leaf);
     let (before, first) = loop {
         let (before, mut ahead) = (high.next(), high);
@@ -129,9 +145,8 @@ fn split(leaf: &mut Vec<u8>, near: usize) -> (SortedBuf, Vec<u8>) {
     };
     // Rows may be long, and the bound need only tell the two leaves apart.
     let common = before.iter().zip(first).take_while(|(a, b)| a == b).count();
-    let (bound, high) = (SortedBuf(first[..=common].into()), leaf_of(high));
+    let (bound, high) = (SortedBuf(first[..=common].into()), leaf_of(high, bytes));
     leaf.truncate(leaf.len() - high.len());
-    leaf.shrink_to(LEAF_BYTES);
     (bound, high)
 }
 
@@ -148,6 +163,7 @@ mod tests {
             let rows = tree.runs(Unbounded, Unbounded).flatten().map(|(row, _)| row.to_vec());
             assert!(rows.eq((0..10_000).map(row)));
             let bound_bytes: usize = tree.leaves.keys().map(|bound| bound.0.len()).sum();
+            assert_eq!(tree.capacity, tree.leaves.values().map(Vec::capacity).sum::<usize>());
             assert!(bound_bytes < tree.size() / 12, "{bound_bytes} of {}", tree.size());
         }
     }

@@ -69,7 +69,8 @@ impl<'a> Minimums<'a> {
             self.of_ranks.drain(bag, extremes::decode(field, result), note).iter().copied().for_each(&mut add_rank);
         }
         let heaps = self.of_values.get_or_insert_with(|| Heaps::new(self.tables.index(PAGES)));
-        let mut update = heaps.open(bag.write(&mut self.key), if is_note_of_ranks(note) { Head::default() } else { Head::read(note) });
+        let mut update = heaps
+            .open(bag.write(&mut self.key), if is_note_of_ranks(note) { Head::default() } else { Head::read(note) });
         for part in parts {
             match Ranks::read(part) {
                 Some(ranks) => ranks.visit(&mut add_rank),
@@ -165,7 +166,8 @@ mod tests {
                 let best = if field.descending { model.last_key_value() } else { model.first_key_value() };
                 let best = best.map(|(value, _)| encoded(field, *value)).unwrap_or_default();
                 assert_eq!(take_bytes(&mut &new.shown[..]), best, "seed {seed}, epoch {epoch}");
-                let [ranks, values] = [RANK_PAGES, PAGES].map(|slot| tables.index(slot).rows(Key::new(Vnode(0), b"key\0")).size());
+                let [ranks, values] =
+                    [RANK_PAGES, PAGES].map(|slot| tables.index(slot).rows(Key::new(Vnode(0), b"key\0")).size());
                 assert!(ranks <= 400 * pace + 8192, "seed {seed} has {ranks} bytes in epoch {epoch}");
                 assert!(!model.is_empty() || (ranks, values, &new.hidden[..]) == (0, 0, &[0]), "seed {seed}");
                 old = new;

@@ -172,7 +172,8 @@ impl<'a> Pruning<'a> {
     pub fn enter(&mut self, vnodes: impl Iterator<Item = Vnode>) {
         let mut is_met = [0u64; VNODES / 64 + 1];
         vnodes.for_each(|vnode| is_met[vnode.index() / 64] |= 1 << (vnode.index() % 64));
-        let vnodes = (0..).zip(is_met).flat_map(|(word, bits)| offsets(bits).map(move |bit| 64 * word + u16::from(bit)));
+        let vnodes =
+            (0..).zip(is_met).flat_map(|(word, bits)| offsets(bits).map(move |bit| 64 * word + u16::from(bit)));
         let fresh: Vec<Vnode> = vnodes.map(Vnode).filter(|vnode| self.cache.vnodes.insert(*vnode)).collect();
         if !fresh.is_empty() {
             self.store_bounds(fresh);

@@ -38,7 +38,9 @@ impl Sieve {
             let source = match slots.of_call[index][..] {
                 [count] if finish::is_a_tally(call) => Source::Count(slots.place(count)),
                 [values, total] if finish::is_a_tally(call) => Source::Sum(slots.place(values), slots.place(total)),
-                [] if matches!(call.function, AggregateFunction::Min | AggregateFunction::Max) && has_ranks(call.ty) => {
+                [] if matches!(call.function, AggregateFunction::Min | AggregateFunction::Max)
+                    && has_ranks(call.ty) =>
+                {
                     Source::Extreme(schema.unsummed.binary_search(&index).ok()?, result_field(call))
                 }
                 _ => return None,
@@ -46,8 +48,8 @@ impl Sieve {
             let null = if order.nulls_first { i64::MIN } else { i64::MAX };
             Some(Reader { source, flip: -i64::from(order.descending), null })
         };
-        let can_fail =
-            schema.calls.iter().any(|(call, _)| finish::can_fail(call, false)) || rankings.iter().any(Ranking::has_checks);
+        let can_fail = schema.calls.iter().any(|(call, _)| finish::can_fail(call, false))
+            || rankings.iter().any(Ranking::has_checks);
         rankings.iter().map(reader).collect::<Option<_>>().filter(|_| !can_fail && !rankings.is_empty()).map(Self)
     }
 

@@ -39,7 +39,8 @@ pub struct Totals {
 impl Totals {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
         let rankings = totals.rankings.iter().zip(0..);
-        let rankings = Vec::from_iter(rankings.map(|(ranking, output)| Ranking::new(ranking, output, totals.group.len())));
+        let rankings =
+            Vec::from_iter(rankings.map(|(ranking, output)| Ranking::new(ranking, output, totals.group.len())));
         let schema = Schema::new(totals);
         Self {
             sieve: Sieve::new(&schema, &rankings),

@@ -79,7 +79,14 @@ impl<'a> RankHeaps<'a> {
     /// The pages are in the index that has this slot.
     pub fn new(tables: Tables<'a>, slot: u8) -> Self {
         let (entries, spilled, bound, unchecked_bytes_left, tail) = Default::default();
-        Self { pages: Pages { tables, slot, index: None, key: Vec::new() }, entries, spilled, bound, unchecked_bytes_left, tail }
+        Self {
+            pages: Pages { tables, slot, index: None, key: Vec::new() },
+            entries,
+            spilled,
+            bound,
+            unchecked_bytes_left,
+            tail,
+        }
     }
 
     /// Applies parts that [have ranks](Ranks::are_in) to the heap that has this least rank and note. Appends its new note, and returns
