@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use freshet_protocol::Vnode;
 use freshet_protocol::step::Step;
 
-use crate::memory::append_all;
+use crate::memory::{append_all, prefetch};
 use crate::record::{Reader, Record, tag, write_bytes};
 
 /// A step's changes go on in a new buffer once they have passed this size, so that growing it never copies much.
@@ -126,6 +126,8 @@ impl<'a> Iterator for Changes<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Change<'a>> {
+        // Each change is found only by reading the one before, and the journal has long left the processor's cache.
+        [512, 576].into_iter().for_each(|ahead| prefetch(self.0.0.as_ptr().wrapping_add(ahead)));
         Change::read(&mut self.0)
     }
 }

@@ -61,6 +61,27 @@ impl<'a> Map<'a> {
         }
     }
 
+    /// As [`Map::prefetch`], for one who probes all these keys in order and calls this before each. The processor's misses then
+    /// pass while earlier keys are worked on.
+    #[inline(always)]
+    pub fn look_ahead(&self, keys: &[Key], at: usize) {
+        /// How far ahead an entry is fetched. Its bucket is fetched twice as far ahead.
+        const KEYS: usize = 4;
+        if self.table.has_spilled() || at == 0 {
+            let len = if self.table.has_spilled() { self.prefetch_keys() } else { 2 * KEYS };
+            if at.is_multiple_of(len) {
+                self.prefetch(&keys[at..keys.len().min(at + len)]);
+            }
+        }
+        let entries = |key: &Key| Some((&self.table.shards.get(key.vnode)?.entries, key.hash));
+        if let Some((entries, hash)) = keys.get(at + 2 * KEYS).and_then(entries) {
+            entries.prefetch_bucket(hash);
+        }
+        if let Some((entries, hash)) = keys.get(at + KEYS).and_then(entries) {
+            entries.prefetch_entry(hash);
+        }
+    }
+
     #[inline]
     fn needs_disk(&self, key: Key) -> bool {
         self.table.is_stored(key.vnode) && !self.table.shards.get(key.vnode).is_some_and(|shard| shard.overrides(key))

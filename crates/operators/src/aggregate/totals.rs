@@ -94,7 +94,7 @@ impl Operator for Totals {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Self { schema, rankings, sieve, cache, .. } = self;
-        let ByKey { keys, latest, earlier } = &ByKey::new(records);
+        let by_key @ ByKey { keys, latest, .. } = &ByKey::new(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables, schema.append_only));
         let mut pruning = rankings.first().map(|_| Pruning::new(schema, rankings, cache, context.tables));
         if let Some(pruning) = &mut pruning {
@@ -103,41 +103,34 @@ impl Operator for Totals {
         }
         let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE.get() } else { BATCH_ROWS.get() };
         let (mut changed, mut new, mut parts) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
-        let mut bounds = Vec::new();
-        for (keys, latest) in keys.chunks(groups.prefetch_keys()).zip(latest.chunks(groups.prefetch_keys())) {
-            groups.prefetch(keys);
-            bounds.clear();
-            bounds.extend(pruning.iter().flat_map(Pruning::greatest_ranks));
-            for (&key, &latest) in keys.iter().zip(latest) {
-                groups.update(key, |old, state| {
-                    parts.clear();
-                    let mut next = Some(latest);
-                    while let Some(at) = next {
-                        parts.push(records[at as usize].bytes);
-                        next = earlier[at as usize];
-                    }
-                    let old = old.map(Stored::read);
-                    let has_rows = schema.merge(key, old, &mut parts, &mut bags, &mut new);
+        let mut bounds = Vec::from_iter(pruning.iter().flat_map(Pruning::greatest_ranks));
+        for (at, (&key, &latest)) in keys.iter().zip(latest).enumerate() {
+            groups.look_ahead(keys, at);
+            groups.update(key, |old, state| {
+                parts.clear();
+                by_key.positions(latest as usize).for_each(|at| parts.push(records[at].bytes));
+                let old = old.map(Stored::read);
+                let has_rows = schema.merge(key, old, &mut parts, &mut bags, &mut new);
 
-                    let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
-                    if before.zip(after).is_none_or(|(before, after)| !equal(before, after)) {
-                        changed.may_have_large_sums |= !new.stays_modest;
-                        let sieve = sieve.as_ref().filter(|_| new.stays_modest);
-                        for (shown, count) in [(before, -1), (after, 1)] {
-                            if let Some(shown) = shown
-                                && !sieve.is_some_and(|sieve| sieve.is_past(schema, shown, &bounds))
-                            {
-                                changed.push(key.vnode(), key.bytes(), shown, count);
-                            }
+                let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
+                if before.zip(after).is_none_or(|(before, after)| !equal(before, after)) {
+                    changed.may_have_large_sums |= !new.stays_modest;
+                    let sieve = sieve.as_ref().filter(|_| new.stays_modest);
+                    for (shown, count) in [(before, -1), (after, 1)] {
+                        if let Some(shown) = shown
+                            && !sieve.is_some_and(|sieve| sieve.is_past(schema, shown, &bounds))
+                        {
+                            changed.push(key.vnode(), key.bytes(), shown, count);
                         }
                     }
-                    varint::put(state, new.hidden.len() as u64);
-                    append_all(state, [&new.hidden, &new.shown]);
-                    if has_rows { Update::Put } else { Update::Remove }
-                });
-            }
+                }
+                varint::put(state, new.hidden.len() as u64);
+                append_all(state, [&new.hidden, &new.shown]);
+                if has_rows { Update::Put } else { Update::Remove }
+            });
             if changed.len() >= rows_at_once {
                 emit(schema, rankings, &mut changed, pruning.as_mut(), &groups, out)?;
+                bounds = Vec::from_iter(pruning.iter().flat_map(Pruning::greatest_ranks));
             }
         }
         if new.is_impossible {
@@ -186,8 +179,8 @@ pub(super) struct ByKey<'a> {
     /// The distinct keys, and the last record of each.
     pub keys: Vec<Key<'a>>,
     pub latest: Vec<u32>,
-    /// For each record, the one before it with the same key.
-    pub earlier: Vec<Option<u32>>,
+    /// For each record, the one before it with the same key, or else a number past the last record.
+    earlier: Vec<u32>,
 }
 
 impl<'a> ByKey<'a> {
@@ -199,7 +192,11 @@ impl<'a> ByKey<'a> {
     /// The positions of a key's records, given its last.
     #[inline]
     pub fn positions(&self, latest: usize) -> impl Iterator<Item = usize> {
-        std::iter::successors(Some(latest), |at| self.earlier[*at].map(|at| at as usize))
+        let mut next = latest;
+        std::iter::from_fn(move || {
+            let earlier = *self.earlier.get(next)?;
+            Some(std::mem::replace(&mut next, earlier as usize))
+        })
     }
 
     /// For records that have these keys.
@@ -207,14 +204,14 @@ impl<'a> ByKey<'a> {
     pub fn of(all: impl ExactSizeIterator<Item = Key<'a>>) -> Self {
         let mut known = vec![u32::MAX; (3 * all.len()).next_power_of_two()];
         let (mut keys, mut latest) = (Vec::<Key>::with_capacity(all.len()), Vec::with_capacity(all.len()));
-        let mut earlier = vec![None; all.len()];
+        let mut earlier = vec![u32::MAX; all.len()];
         for (at, key) in all.enumerate() {
             let mut place = key.short_hash() as usize & (known.len() - 1);
             while keys.get(known[place] as usize).is_some_and(|other| *other != key) {
                 place = (place + 1) & (known.len() - 1);
             }
             if let Some(latest) = latest.get_mut(known[place] as usize) {
-                earlier[at] = Some(std::mem::replace(latest, at as u32));
+                earlier[at] = std::mem::replace(latest, at as u32);
             } else {
                 known[place] = keys.len() as u32;
                 keys.push(key);

@@ -193,7 +193,8 @@ impl<'a> ChangedSizes<'a> {
     fn push(&mut self, (group, values): (&'a [u8], &[u8]), null: &[u8], before: u64, after: u64) {
         let ((stem, last, _), (null_stem, null_last, null_offset)) = (split(values), split(null));
         let null = u64::from(last == null_last && stem == null_stem) << null_offset;
-        let gain = |rows: u64| i64::from((after & rows).count_ones()) - i64::from((before & rows).count_ones());
+        // Mostly one bit has changed, and not every processor has an instruction that counts them.
+        let gain = |rows: u64| offsets((before ^ after) & rows).map(|at| 2 * (after >> at & 1) as i64 - 1).sum::<i64>();
         let [values, nulls] = self.groups.entry(group).or_insert_with(|| {
             self.bytes += group.len();
             [0, 0]

@@ -354,14 +354,12 @@ fn entries_gained(old: &[u8], new: &[u8]) -> i64 {
 #[inline(always)]
 fn update_each(tables: Tables, slot: u8, keys: &ByKey, mut update: impl FnMut(Key, usize, &[u8], &mut Vec<u8>)) {
     let mut map = tables.map(slot);
-    for (keys, latest) in keys.keys.chunks(map.prefetch_keys()).zip(keys.latest.chunks(map.prefetch_keys())) {
-        map.prefetch(keys);
-        for (&key, &latest) in keys.iter().zip(latest) {
-            map.update(key, |old, new| {
-                update(key, latest as usize, old.unwrap_or_default(), new);
-                if new.is_empty() { Update::Remove } else { Update::Put }
-            });
-        }
+    for (at, (&key, &latest)) in keys.keys.iter().zip(&keys.latest).enumerate() {
+        map.look_ahead(&keys.keys, at);
+        map.update(key, |old, new| {
+            update(key, latest as usize, old.unwrap_or_default(), new);
+            if new.is_empty() { Update::Remove } else { Update::Put }
+        });
     }
 }
 
