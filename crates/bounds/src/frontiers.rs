@@ -93,6 +93,7 @@ impl Frontiers {
             Op::AsOf(join) => joins::as_of_frontier(join, [inputs[0], inputs[1]]).into_iter().collect(),
             // A row comes only after its frontier has passed it.
             Op::Closed(_) => Self::default(),
+            Op::Nearest(_) => Self::default(),
             Op::Aggregate(aggregate) => inputs[0].aggregated(aggregate),
             Op::TopN(top) => inputs[0].partitioned(&top.partition, top.order.first()),
             Op::Window(window) => inputs[0].windowed(window, width),
@@ -159,10 +160,21 @@ impl Frontiers {
     }
 
     fn windowed(&self, window: &Window, width: usize) -> Self {
+        /// The year 10,000, in microseconds. No frontier comes that far.
+        const FAR_FUTURE: i64 = 253_402_300_800_000_000;
         let order = window.order.first();
         let looks_only_back = window.calls.iter().all(WindowCall::looks_only_back);
         let mut output = self.partitioned(&window.partition, order.filter(|_| looks_only_back));
         for (at, call) in window.calls.iter().enumerate() {
+            // A row changes the next time only of the row before it, from one that is no earlier than its own.
+            if let WindowCall::Shift { arg, offset: 1, default } = call
+                && order.is_some_and(|key| key.expr == *arg && !key.descending && !key.nulls_first)
+                && matches!(default.kind, ExprKind::Literal(Value::Int(FAR_FUTURE..)))
+                && matches!(arg.ty, Type::Timestamp | Type::TimestampTz)
+            {
+                let frontier = self.of_expr(arg).filter(|_| !joins::hides_errors(arg) && arg.as_column().is_some());
+                output.columns.extend(frontier.map(|frontier| (width + at, frontier)));
+            }
             // A row can change only the sessions that have a row within the gap of it.
             if let (WindowCall::SessionLast { gap_micros }, Some(SortKey { expr: time, .. })) = (call, order) {
                 let gap = Expr::literal(Value::Interval { months: 0, days: 0, micros: *gap_micros }, Type::Interval);

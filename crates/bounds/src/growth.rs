@@ -89,6 +89,10 @@ const AS_OF: Keeper = (
     "An as-of join",
     "Give the times of both its sides a watermark, with the option `idle` for a table that seldom gets rows.",
 );
+const NEAREST: Keeper = (
+    "A search for the nearest rows",
+    "Read a table of latest positions, or add a condition such as `time > now() - INTERVAL '1 day'`.",
+);
 const FACTS: Keeper = (
     "The store for lookups and sliding windows",
     "Every view that shares it needs a condition such as `time > now() - INTERVAL '1 day'` on the same column. A lookup FOR SYSTEM_TIME AS OF needs no such store.",
@@ -197,7 +201,12 @@ impl Growth {
                 (open, matched[side]) = (Some(Bound::Window), matched[side].min(Bound::Window));
             }
             let open = open.or(joins::crossing(join, &frontiers[1], width).map(|_| Bound::Window));
-            let open = open.filter(|_| crate::spatial_sides(join, width).is_none());
+            let open = match crate::period_end(join, width) {
+                // The present version of each key stays.
+                Some(_) if side == 1 => open.map(|_| Bound::Keys),
+                Some(_) => open,
+                None => open.filter(|_| crate::spatial_sides(join, width).is_none()),
+            };
             let Self { rows, table, .. } = *inputs[side];
             self.kept.insert(Kept { bound: rows.min(open.unwrap_or(rows)), keeper: JOIN, table });
         }
@@ -303,6 +312,10 @@ fn growth(
         Task::Op(Op::Window(window)) => this.window(window, &frontiers[0]),
         Task::Op(Op::Join(join)) => this.join(join, inputs, frontiers, left_width(graph, node)),
         Task::Op(Op::AsOf(join)) => this.join_as_of(join, inputs, frontiers),
+        Task::Op(Op::Nearest(_)) => {
+            this.keep(NEAREST, this.rows, None);
+            (this.rows, this.retracts) = (inputs[0].rows, true);
+        }
         Task::Facts(facts) => {
             let moves_on = |table| !Frontiers::of_newest(catalog, table).columns.is_empty();
             let expiry = facts.expiry.as_ref().filter(|it| !this.retracts && it.newest_of.is_none_or(moves_on));

@@ -50,7 +50,12 @@ pub(crate) fn horizons(join: &Join, side: usize, other: &Frontiers, width: usize
         .iter()
         .map(|key| Across { operands: [key.left.clone(), key.right.clone()], comparison: Comparison::Eq });
     let ranges = join.condition.iter().flat_map(Expr::conjuncts).filter_map(|conjunct| Across::of(conjunct, width));
-    let lower = ranges.chain(keys).filter(|across| across.bounds_from_below(side));
+    // A period's end bounds the left time from below too, as far as changes go.
+    let period = crate::period_end(join, width).map(|(time, end)| {
+        let end = Expr::column(end, time.ty);
+        Across { operands: [time, end], comparison: Comparison::Eq }
+    });
+    let lower = ranges.chain(keys).chain(period).filter(|across| across.bounds_from_below(side));
     lower.filter_map(|it| Some((it.operands[side].clone(), other.of_expr(&it.operands[1 - side])?))).collect()
 }
 

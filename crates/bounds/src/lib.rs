@@ -10,7 +10,7 @@ mod joins;
 mod monotonic;
 mod spatial;
 
-pub use self::spatial::{Surroundings, spatial_sides};
+pub use self::spatial::{BEFORE_PERIOD_ENDS, BOXES_MEET, SPATIAL_PREDICATES, Surroundings, period_end, spatial_sides};
 pub use frontiers::Frontiers;
 pub use graph::GraphFrontiers;
 pub use growth::{Bound, StateBounds, ViewState};

@@ -21,6 +21,26 @@ impl BoxKey {
         Self::of(Some(Rect { low: [f64::MIN; 2], high: [f64::MAX; 2] }))
     }
 
+    /// A point that only a box without an end meets.
+    pub fn remote() -> BoxKey {
+        Self::of(Some(Rect { low: [f64::MAX; 2], high: [f64::MAX; 2] }))
+    }
+
+    /// Its place in each of the four dimensions.
+    #[inline]
+    fn sides(self) -> Sides {
+        [3, 2, 1, 0].map(|lane| gather(self.0 >> lane))
+    }
+
+    /// The box itself, unless it is empty or reaches the end of the 32-bit floats.
+    pub(crate) fn finite(self) -> Option<Rect> {
+        let float = |bits: u32| f32::from_bits(if bits >> 31 == 1 { bits ^ 1 << 31 } else { !bits });
+        let [west, south, east, north] = self.sides();
+        let sides = [west, south, !east, !north].map(float);
+        let [west, south, east, north] = sides.map(f64::from);
+        sides.iter().all(|side| side.abs() < f32::MAX).then_some(Rect { low: [west, south], high: [east, north] })
+    }
+
     pub fn of(bounds: Option<Rect>) -> BoxKey {
         let Some([low, high]) = bounds.map(|bounds| bounds.rounded()) else { return Self::NOWHERE };
         let sortable = |float: f32| match (float + 0.0).to_bits() {
@@ -56,13 +76,9 @@ impl BoxKey {
         let bit = 1_u128.checked_shl((raisable & !too_high).trailing_zeros())?;
         Some(BoxKey((missed.0 | bit) & !(bit - 1)))
     }
-
-    /// The box around both.
-    #[inline]
-    fn union(self, other: BoxKey) -> BoxKey {
-        BoxKey((0..4).map(|lane| (self.0 & LANE << lane).min(other.0 & LANE << lane)).fold(0, |all, lane| all | lane))
-    }
 }
+
+type Sides = [u32; 4];
 
 /// Moves bit `n` to bit `4n`.
 fn spread(bits: u32) -> u128 {
@@ -75,31 +91,81 @@ fn spread(bits: u32) -> u128 {
     half(u64::from(bits >> 16)) << 64 | half(u64::from(bits & 0xffff))
 }
 
+/// Moves bit `4n` to bit `n`, and drops the others.
+#[inline]
+fn gather(bits: u128) -> u32 {
+    let half = |bits: u64| {
+        let bits = bits & 0x1111_1111_1111_1111;
+        let bits = (bits | bits >> 3) & 0x0303_0303_0303_0303;
+        let bits = (bits | bits >> 6) & 0x000f_000f_000f_000f;
+        let bits = (bits | bits >> 12) & 0x0000_00ff_0000_00ff;
+        u32::from((bits | bits >> 24) as u16)
+    };
+    half((bits >> 64) as u64) << 16 | half(bits as u64)
+}
+
 /// An R-tree over keys that are in order already, so one pass builds it.
 pub struct BoxTree {
-    /// The keys, and then each level's boxes around [`FANOUT`] neighbours of the level before.
-    levels: Vec<Vec<BoxKey>>,
+    /// The keys, and then each level's boxes around the nodes of the level before.
+    levels: Vec<Vec<Node>>,
 }
 
 const FANOUT: usize = 8;
 
+/// Some boxes, side by side in each dimension, so that a few instructions test them all. Unused places meet nothing.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Node([[u32; FANOUT]; 4]);
+
+impl Node {
+    fn all(boxes: impl IntoIterator<Item = Sides>) -> Vec<Node> {
+        let mut nodes = Vec::new();
+        for (at, sides) in boxes.into_iter().enumerate() {
+            nodes.resize(at / FANOUT + 1, Node([[u32::MAX; FANOUT]; 4]));
+            nodes[at / FANOUT].0.iter_mut().zip(sides).for_each(|(lane, side)| lane[at % FANOUT] = side);
+        }
+        nodes
+    }
+
+    fn around(&self) -> Sides {
+        self.0.map(|lane| lane.into_iter().fold(u32::MAX, u32::min))
+    }
+
+    /// A bit for each box that is within the limits.
+    #[inline]
+    fn within(&self, limits: Sides) -> u32 {
+        let is_within = |at: usize| (0..4).fold(true, |all, lane| all & (self.0[lane][at] <= limits[lane]));
+        (0..FANOUT).fold(0, |bits, at| bits | u32::from(is_within(at)) << at)
+    }
+}
+
 impl BoxTree {
-    pub fn new(keys: Vec<BoxKey>) -> Self {
-        let parents = |level: &Vec<BoxKey>| {
-            let unions = level.chunks(FANOUT).filter_map(|run| run.iter().copied().reduce(BoxKey::union));
-            (level.len() > FANOUT).then(|| unions.collect())
-        };
-        Self { levels: std::iter::successors(Some(keys), parents).collect() }
+    pub fn new(keys: impl IntoIterator<Item = BoxKey>) -> Self {
+        let parents = |level: &Vec<Node>| (level.len() > 1).then(|| Node::all(level.iter().map(Node::around)));
+        Self { levels: std::iter::successors(Some(Node::all(keys.into_iter().map(BoxKey::sides))), parents).collect() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.levels.iter().map(|level| size_of_val(&level[..])).sum()
     }
 
     /// Appends the positions of the keys that meet a box, in order.
     pub fn find(&self, wanted: BoxKey, found: &mut Vec<usize>) {
-        self.find_among(self.levels.len() - 1, 0, wanted, found);
+        if !self.levels[0].is_empty() {
+            self.find_below(self.levels.len() - 1, 0, BoxKey(wanted.limits()).sides(), found);
+        }
     }
 
-    fn find_among(&self, level: usize, first: usize, wanted: BoxKey, found: &mut Vec<usize>) {
-        for (at, _) in (first..).zip(&self.levels[level][first..]).take(FANOUT).filter(|(_, key)| wanted.meets(**key)) {
-            if level == 0 { found.push(at) } else { self.find_among(level - 1, at * FANOUT, wanted, found) }
+    fn find_below(&self, level: usize, node: usize, limits: Sides, found: &mut Vec<usize>) {
+        let mut within = self.levels[level][node].within(limits);
+        while within != 0 {
+            let at = node * FANOUT + within.trailing_zeros() as usize;
+            if level == 0 {
+                found.push(at)
+            } else {
+                self.find_below(level - 1, at, limits, found)
+            }
+            within &= within - 1;
         }
     }
 }
@@ -120,7 +186,7 @@ mod tests {
         };
         let mut stored = Vec::from_iter((0..2000).map(|_| Some(rect())).chain([None]).map(|it| (BoxKey::of(it), it)));
         stored.sort_by_key(|(key, _)| *key);
-        let tree = BoxTree::new(stored.iter().map(|(key, _)| *key).collect());
+        let tree = BoxTree::new(stored.iter().map(|(key, _)| *key));
         for wanted in (0..300).map(|_| rect()) {
             let meets = |at: &usize| stored[*at].1.is_some_and(|it| it.gap(&wanted) <= 0.0);
             let (key, expected) = (BoxKey::of(Some(wanted)), Vec::from_iter((0..stored.len()).filter(meets)));

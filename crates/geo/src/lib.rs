@@ -15,6 +15,7 @@ pub mod plane;
 mod rect;
 pub mod relate;
 mod shape;
+mod space;
 pub mod sphere;
 mod spheroid;
 
@@ -25,6 +26,7 @@ pub use encoding::{from_geojson, from_text, from_wkb, to_ewkt, to_geojson, to_he
 pub use modifier::Modifier;
 pub use rect::Rect;
 pub use shape::{Dimensions, Kind, Shape};
+pub use space::Space;
 
 /// The SRID of longitudes and latitudes on the WGS 84 spheroid. Every `geography` has it.
 pub const WGS_84: i32 = 4326;

@@ -32,6 +32,10 @@ impl Earth {
     }
 }
 
+pub(crate) fn degrees_between(a: Coord, b: Coord) -> f64 {
+    Vector::of(a).angle(Vector::of(b)).to_degrees()
+}
+
 pub(crate) fn checked_srid(srid: i32) -> Result<i32> {
     match srid {
         ..=0 | WGS_84 => Ok(WGS_84),

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod as_of;
+mod boxes;
 mod change;
 mod closed;
 mod constant;
@@ -15,6 +16,7 @@ mod forget;
 mod heap;
 mod join;
 mod layout;
+mod nearest;
 mod operator;
 mod records;
 mod select;
@@ -73,6 +75,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
         Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs, &node.outputs[0])),
         Task::Op(Op::AsOf(join)) => stateful(as_of::AsOf::new(join, inputs)),
+        Task::Op(Op::Nearest(join)) => stateful(nearest::Nearest::new(join, inputs)),
         Task::Op(Op::Closed(closings)) => stateful(closed::Closed::new(closings, &inputs[0])),
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
         Task::Op(Op::Window(window)) => match window.calls[..] {

@@ -155,6 +155,7 @@ impl Task {
             Self::Op(Op::Join(join)) if join.keys.is_empty() => "CrossJoin",
             Self::Op(Op::Join(_)) => "Join",
             Self::Op(Op::AsOf(_)) => "AsOfJoin",
+            Self::Op(Op::Nearest(_)) => "NearestJoin",
             Self::Op(Op::TopN(_)) => "TopN",
             Self::Op(Op::Window(_)) => "Window",
             Self::Op(_) | Self::StarRows | Self::Stamp => "Other",

@@ -49,6 +49,29 @@ pub enum Op {
     AsOf(Box<crate::AsOf>),
     /// The rows that any of these has made final.
     Closed(Vec<crate::Closing>),
+    Nearest(Box<Nearest>),
+}
+
+/// An inner join that leaves out most pairs which are not among their left row's nearest. It keeps every pair that fewer than
+/// `count` others are nearer than, where a NULL distance is the greatest. Only a top-N by that distance may read it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Nearest {
+    pub keys: Vec<JoinKey>,
+    /// The left side's shape and the right side's, each over its own columns.
+    pub shapes: [Expr; 2],
+    /// As [`Join::condition`].
+    pub condition: Option<Expr>,
+    pub count: u64,
+}
+
+impl Nearest {
+    /// The expressions over each side's columns.
+    pub fn exprs_mut(&mut self) -> [Vec<&mut Expr>; 2] {
+        let (left, right): (Vec<_>, Vec<_>) = self.keys.iter_mut().map(|key| (&mut key.left, &mut key.right)).unzip();
+        let (mut sides, mut shapes) = ([left, right], self.shapes.iter_mut());
+        sides.iter_mut().for_each(|side| side.extend(shapes.next()));
+        sides
+    }
 }
 
 /// A join of two inputs. It yields the left columns and then, except for `Semi` and `Anti`, the right ones.

@@ -1,8 +1,8 @@
 //! Fits values to the types `geometry` and `geography`.
 
 pub use freshet_geo::Modifier;
-use freshet_geo::{Shape, sphere};
-use freshet_plan::Type;
+use freshet_geo::{BoxKey, Shape, sphere};
+use freshet_plan::{Expr, Function, Type, Value};
 
 use crate::{Code, Error, Result};
 
@@ -33,6 +33,23 @@ pub fn with_modifier(name: &str, modifier: i32) -> Option<Type> {
         "geography" if Modifier(modifier).is_supported(true) => Some(Type::Geography { modifier }),
         _ => None,
     }
+}
+
+/// The [`BoxKey`] of all within a `reach` of a shape, as a `uuid`. It is never NULL, and never fails: a shape that fails to be
+/// computed meets all others, so that a join reports that error for each pair.
+pub fn box_key(shape: Expr, reach: Option<Expr>) -> Expr {
+    let or_else = |value: Expr, otherwise: Value| {
+        let ty = value.ty;
+        Expr::call(Function::Coalesce, vec![value, Expr::literal(otherwise, ty)], ty)
+    };
+    let empty = crate::parse("POINT EMPTY", Type::GEOMETRY).expect("it is a shape");
+    let reach = reach.map_or(Expr::literal(Value::Float(0), Type::Float8), |reach| or_else(reach, Value::Float(0)));
+    let key = Expr::call(Function::Named("box key".to_owned()), vec![or_else(shape, empty), reach], Type::Uuid);
+    if !crate::can_fail(&key) {
+        return key;
+    }
+    let everywhere = Value::Bytes(BoxKey::everywhere().0.to_be_bytes().into());
+    or_else(Expr::call(Function::OrNull, vec![key], Type::Uuid), everywhere)
 }
 
 /// Converts the stored bytes of any shape.

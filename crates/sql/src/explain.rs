@@ -39,6 +39,11 @@ pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
             let nearest = Expr::call(freshet_plan::Function::Compare(join.comparison), times, freshet_plan::Type::Bool);
             format!("AsOf Join{}{}", keys(&join.keys, width), labelled("nearest", [&nearest], expr))
         }
+        Op::Nearest(join) => {
+            let shapes = [join.shapes[0].clone(), join.shapes[1].remap(&|at| at + width)];
+            let (keys, condition) = (keys(&join.keys, width), labelled("if", &join.condition, expr));
+            format!("Nearest Join{keys}{condition}{} count=[{}]", labelled("shapes", &shapes, expr), join.count)
+        }
         Op::Closed(closings) => format!("Closed{}", labelled("by", closings, |closing| expr(&closing.time))),
         Op::Aggregate(aggregate) => {
             format!(

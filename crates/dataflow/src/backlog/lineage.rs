@@ -84,7 +84,7 @@ fn hides_failures(task: &Task, output: usize) -> bool {
         }
         Task::Op(Op::TopN(top)) => top.partition.iter().chain(top.order.iter().map(|key| &key.expr)).any(catches),
         Task::Op(Op::Window(window)) => window.clone().exprs_mut().into_iter().any(|expr| catches(expr)),
-        Task::Op(Op::Aggregate(_) | Op::AsOf(_) | Op::Closed(_)) => true,
+        Task::Op(Op::Aggregate(_) | Op::AsOf(_) | Op::Closed(_) | Op::Nearest(_)) => true,
         Task::Select(members) => members[output].filter.iter().chain(&members[output].columns).any(catches),
         Task::Partials(members) => members[output].filter.iter().chain(members[output].aggregate.exprs()).any(catches),
         Task::Totals(totals) => {

@@ -86,6 +86,7 @@ impl Names<'_> {
                 | Op::Join(_)
                 | Op::AsOf(_)
                 | Op::Closed(_)
+                | Op::Nearest(_)
                 | Op::TopN(_)
                 | Op::Window(_)
                 | Op::Series { .. }

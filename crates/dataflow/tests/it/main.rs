@@ -14,6 +14,7 @@ mod histories;
 mod hot_keys;
 mod kernel;
 mod lookups;
+mod nearest;
 mod rankings;
 mod replays;
 mod results;

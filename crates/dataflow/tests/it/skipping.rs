@@ -20,7 +20,7 @@ const TABLES: &str = "
     CREATE TABLE e (k INT, v INT, t TIMESTAMPTZ, WATERMARK FOR t AS t - INTERVAL '20 seconds');
     CREATE TABLE f (k INT, v INT, t TIMESTAMPTZ, WATERMARK FOR t AS t - INTERVAL '20 seconds');";
 
-const QUERIES: [&str; 16] = [
+const QUERIES: [&str; 17] = [
     "SELECT d.v, count(*), max(e.v) FROM e JOIN d USING (k) GROUP BY 1",
     "SELECT d.v, count(DISTINCT e.v) FROM e LEFT JOIN d USING (k) WHERE t > now() - INTERVAL '1 minute' GROUP BY 1",
     "SELECT k, sum(v) AS total FROM e GROUP BY k ORDER BY total, k LIMIT 2",
@@ -37,6 +37,7 @@ const QUERIES: [&str; 16] = [
     "SELECT sum(10 / v) FROM d",
     "SELECT max(count) FROM v0",
     "SELECT count(*) FROM e_late",
+    "SELECT d.k, n.* FROM d, LATERAL (SELECT k AS found, v FROM e ORDER BY ST_Point(k, v) <-> ST_Point(d.k, d.v), k, v LIMIT 2) n",
 ];
 
 /// Some rows are late, and some epochs have none.
@@ -94,6 +95,6 @@ fn a_run_of_skipped_epochs_equals_its_single_epochs() {
         let tasks = catalog.graph.nodes.values().map(|node| &node.task);
         tested.extend(tasks.filter(|task| !goes_by_arrival(catalog, task)).map(name_of));
     }
-    let expected = "AsOf Closed Dimension Facts Join Kernel Now Partials Select Series Sink Table TopN Totals Union Unnest Values Window";
+    let expected = "AsOf Closed Dimension Facts Join Kernel Nearest Now Partials Select Series Shortlist Sink Table TopN Totals Union Unnest Values Window";
     assert_eq!(Vec::from_iter(tested).join(" "), expected);
 }

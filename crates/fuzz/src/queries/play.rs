@@ -204,6 +204,10 @@ impl Player<'_> {
                     "views that cover a part of their facts"
                 }
                 Task::Op(Op::AsOf(_)) => "as-of joins",
+                Task::Op(Op::Nearest(_)) => "searches for the nearest",
+                Task::Op(Op::Join(join)) if format!("{:?}", join.condition).contains("period ends") => {
+                    "spatial joins with periods"
+                }
                 Task::Op(Op::Closed(_)) => "windows that close",
                 Task::Stamp => "facts with their epochs",
                 Task::Op(Op::Join(_)) if node.reason.is_some() => "lookups by a general join",

@@ -177,7 +177,8 @@ fn spatial_functions_equal_postgis() -> anyhow::Result<()> {
 #[test]
 fn spatial_joins_equal_postgis_while_shapes_move() -> anyhow::Result<()> {
     let report = queries::run_geofences(&seeds(16), &Server::with_postgis()?)?;
-    assert_clean(&report, &[("answers compared: with rows", 500)]);
+    let operators = [("epochs of searches for the nearest", 20), ("epochs of spatial joins with periods", 10)];
+    assert_clean(&report, &[&[("answers compared: with rows", 500)][..], &operators].concat());
     Ok(())
 }
 

@@ -44,6 +44,15 @@ pub(crate) fn columns_read(plan: &Plan) -> BTreeMap<Source, BTreeSet<usize>> {
                     unvisited.push((input, &wanted | &columns(exprs.into_iter().map(|expr| &*expr))));
                 }
             }
+            Op::Nearest(join) => {
+                wanted.extend(columns(&join.condition));
+                let width = plan.inputs[0].types.len();
+                let of_right = wanted.split_off(&width).into_iter().map(|it| it - width).collect();
+                for ((input, wanted), exprs) in plan.inputs.iter().zip([wanted, of_right]).zip(join.clone().exprs_mut())
+                {
+                    unvisited.push((input, &wanted | &columns(exprs.into_iter().map(|expr| &*expr))));
+                }
+            }
             Op::Project(values) => unvisited.push((&plan.inputs[0], columns(values))),
             Op::Aggregate(aggregate) => unvisited.push((&plan.inputs[0], columns(aggregate.exprs()))),
             // The others pass their inputs' columns on, and may add some after them.

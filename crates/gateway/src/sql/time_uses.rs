@@ -98,6 +98,7 @@ impl Uses {
                     join.keys.iter().flat_map(|key| [flow(&key.left), Flow::of(&key.right, &inputs[1].columns)]);
                 Flow::any(join.condition.iter().map(flow).chain(sides)).moves()
             }
+            Op::Nearest(_) => given.iter().any(Flow::moves),
             _ => exprs.iter().any(|expr| tests_time(expr, &given)),
         };
         let column = |at: usize| match &plan.op {

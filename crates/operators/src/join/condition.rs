@@ -4,6 +4,7 @@
 //! Whether a pair matches or fails must not depend on which of its rows came first. So a probe may skip a pair only if
 //! a conjunct is false for it, and rows whose compared values are NULL are turned away before they meet any.
 
+use freshet_bounds::BOXES_MEET;
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Join, JoinKey, Type, Value};
 use freshet_scalar::{can_fail, is_tame};
 
@@ -138,10 +139,16 @@ fn is_shift(base: &Expr, shift: &Expr) -> bool {
 impl Condition {
     pub fn of(join: &Join, left_columns: usize) -> Self {
         let analyze = |conjuncts| Expr::all(conjuncts).map(|all| Self::new(&all, left_columns, !join.keys.is_empty()));
-        let written = Vec::from_iter(join.condition.clone());
+        let mut written = Vec::from_iter(join.condition.clone());
+        let spatial = freshet_bounds::spatial_sides(join, left_columns);
+        if spatial.as_ref().is_some_and(|sides| sides[LEFT].shape.ty == Type::Uuid) {
+            let is_by_order =
+                |it: &&Expr| matches!(&it.kind, ExprKind::Call(Function::Named(name), _) if name == BOXES_MEET);
+            written = join.condition.iter().flat_map(Expr::conjuncts).filter(|it| !is_by_order(it)).cloned().collect();
+        }
         let plain = analyze(written.clone()).unwrap_or_default();
-        if let Some(sides) = freshet_bounds::spatial_sides(join, left_columns) {
-            let orders = sides.map(|side| Some(super::spatial::order(side)));
+        if let Some(sides) = spatial {
+            let orders = sides.map(|side| Some(Order { by: side.key(), low: None, high: None, stab: None }));
             return Self { orders, crossing: None, is_spatial: true, ..plain };
         }
         // A key that is a time, such as a window's start, is also a range. Only as that can a watermark pass it.

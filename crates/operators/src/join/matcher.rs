@@ -271,6 +271,10 @@ impl<'a, 'b> Matcher<'a, 'b> {
         if !shape.yields_pairs {
             return Ok(());
         }
+        if let Some(period) = &shape.period {
+            let end = shape.sides[LEFT].types.len() + period.end;
+            batch.columns[end] = new_null_array(batch.columns[end].data_type(), batch.len());
+        }
         batch.columns.truncate(shape.output_width);
         self.out.emit(0, batch)
     }

@@ -112,6 +112,9 @@ impl<'a> Meeting<'a> {
             }
         }
         if let Some(all_lanes) = &all_lanes {
+            if shape.is_spatial && side == RIGHT {
+                shape.tree.borrow_mut().note(&changes);
+            }
             if changes.len() > FEW_CHANGES {
                 Broadcast::keep(place, self.context.epoch, &mut changes, self.context.tables);
             }
@@ -566,7 +569,7 @@ fn offer_ranges<'a>(
     if probes.is_empty() {
         return Ok(());
     } else if shape.is_spatial {
-        return super::spatial::offer_near(changes, probes, matcher);
+        return super::spatial::offer_near((shape, side), changes, probes, matcher);
     }
     let other = &shape.sides[1 - side];
     let place = |(_, key, _): &(usize, Key<'a>, Rows)| (key.vnode(), key.bytes());

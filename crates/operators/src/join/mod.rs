@@ -182,6 +182,9 @@ impl Operator for Join {
             meeting.receive(&mut inbox, out)?;
             meeting.expire(context.watermarks);
         }
+        if self.shape.is_spatial {
+            context.tables.hold_cache(self.shape.tree.borrow().bytes());
+        }
         if !out.has_backlog() {
             self.hot.review(&self.shape, context, &self.visits[Place::Home as usize]);
             self.visits = Default::default();

@@ -1,10 +1,13 @@
 //! A join, compiled.
 
+use std::cell::RefCell;
+
 use freshet_plan::{Expr, Join, JoinKind};
 
 use super::condition::{Condition, Crossing};
 use super::crossing::Mover;
 use super::side::{Alone, Side};
+use super::spatial::KeptTree;
 use super::{LEFT, RIGHT};
 use crate::{Input, Predicate, Watermarks, watermark_of};
 
@@ -20,11 +23,22 @@ pub struct Shape {
     pub mover: Option<Mover>,
     /// As [`Condition::is_spatial`].
     pub is_spatial: bool,
+    pub tree: RefCell<KeptTree>,
+    pub period: Option<Period>,
     /// Whether the matches of each row that can be in the output alone are counted. Without a condition they need not
     /// be, nor against a clock, whose one row makes every gain the first and every loss the last.
     pub counts_matches: bool,
     /// For each side, over the other's input: a change of that concerns no row that is ordered below all of these.
     lows: [Vec<Expr>; 2],
+}
+
+/// As [`freshet_bounds::BEFORE_PERIOD_ENDS`].
+pub struct Period {
+    /// Over the left input's columns.
+    pub time: Expr,
+    /// The position of the period's end among the right input's columns, and among those that the right side keeps.
+    pub end: usize,
+    pub kept_end: usize,
 }
 
 impl Shape {
@@ -73,6 +87,12 @@ impl Shape {
             output_width,
             mover: crossing.map(|crossing| Mover::new(&crossing, place)),
             is_spatial,
+            tree: RefCell::default(),
+            period: freshet_bounds::period_end(join, width).map(|(time, end)| Period {
+                time,
+                end,
+                kept_end: among_kept(end),
+            }),
             lows,
         }
     }

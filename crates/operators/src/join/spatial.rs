@@ -3,49 +3,70 @@
 //! Both sides are in the order of their [`BoxKey`]s, with which their rows begin. So a shape is stored once, and the index
 //! is ordinary state. A pair is tested if and only if its boxes meet, whichever of its rows came first.
 
-use std::ops::Bound::{Excluded, Included};
-
-use freshet_bounds::Surroundings;
 use freshet_geo::{BoxKey, BoxTree};
-use freshet_plan::{Expr, Function, Type, Value};
-use freshet_scalar::can_fail;
+use freshet_protocol::Vnode;
 use freshet_state::{Key, Rows};
 
-use super::condition::Order;
+use super::RIGHT;
 use super::matcher::Matcher;
+use super::shape::Shape;
 use super::side::Span;
 use crate::OverBudget;
+use crate::boxes::{self, ROWS_PER_PROBE, box_of};
 use crate::change::Change;
 
-/// A seek costs about as much as reading so many rows.
-const ROWS_PER_SEEK: usize = 4;
-/// A probe by seeks costs about as much as putting so many rows into a [`BoxTree`].
-const ROWS_PER_PROBE: usize = 64;
-/// Fewer probes do not try to share a tree.
-const PROBES_MIN: usize = 16;
-/// A search stops after so many matches, until they have been taken.
-const MATCHES_AT_ONCE: usize = 256;
+/// Each probe tests the boxes that have come since a tree was built. Beyond so many, a new tree is cheaper.
+const ADDED_MAX: usize = 32;
 
-/// A row whose shape fails to be computed meets all others, so that the condition reports that error for each pair.
-pub fn order(Surroundings { shape, reach }: Surroundings) -> Order {
-    let or_else = |value: Expr, otherwise: Value| {
-        let ty = value.ty;
-        Expr::call(Function::Coalesce, vec![value, Expr::literal(otherwise, ty)], ty)
-    };
-    let empty = freshet_scalar::parse("POINT EMPTY", Type::GEOMETRY).expect("it is a shape");
-    let reach = reach.map_or(Expr::literal(Value::Float(0), Type::Float8), |reach| or_else(reach, Value::Float(0)));
-    let mut by = Expr::call(Function::Named("box key".to_owned()), vec![or_else(shape, empty), reach], Type::Uuid);
-    if can_fail(&by) {
-        let everywhere = Value::Bytes(BoxKey::everywhere().0.to_be_bytes().into());
-        by = or_else(Expr::call(Function::OrNull, vec![by], Type::Uuid), everywhere);
-    }
-    Order { by, low: None, high: None, stab: None }
+/// An R-tree of the boxes on the broadcast side of a join without keys, which lasts from epoch to epoch.
+///
+/// It is no state: an operator is made anew whenever its tables go back. It may have boxes whose rows are gone.
+#[derive(Default)]
+pub struct KeptTree {
+    /// With its keys in their order.
+    tree: Option<(BoxTree, Vec<BoxKey>)>,
+    added: Vec<BoxKey>,
+    /// Those that have had to seek for lack of a tree. It is built once they have cost as much as it will.
+    probes: usize,
 }
 
-/// The byte before the key says that it is not NULL.
-#[inline]
-fn box_of(row: &[u8]) -> BoxKey {
-    BoxKey(u128::from_be_bytes(*row[1..].first_chunk().expect("a row begins with its box")))
+impl KeptTree {
+    /// Every change of the broadcast side must be noted.
+    pub fn note(&mut self, changes: &[Change]) {
+        if self.tree.is_some() {
+            self.added.extend(changes.iter().map(|change| box_of(change.row)).take(ADDED_MAX + 1));
+        }
+        if self.added.len() > ADDED_MAX {
+            *self = Self::default();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.tree.as_ref().map_or(0, |(tree, keys)| tree.bytes() + size_of_val(&keys[..]))
+    }
+
+    /// Whether it has a tree for so many more probes.
+    fn prepare(&mut self, rows: Rows, probes: usize) -> bool {
+        self.probes = self.probes.saturating_add(probes);
+        if self.tree.is_none() && self.probes >= boxes::estimated_count(rows) / ROWS_PER_PROBE {
+            let mut keys = Vec::from_iter(rows.iter().map(|(row, _)| box_of(row)));
+            keys.dedup();
+            self.tree = Some((BoxTree::new(keys.iter().copied()), keys));
+        }
+        self.tree.is_some()
+    }
+
+    /// Gives `found` the boxes that meet this one, in order. `positions` is room to work in.
+    fn find(&self, wanted: BoxKey, positions: &mut Vec<usize>, found: &mut Vec<BoxKey>) {
+        let (tree, keys) = self.tree.as_ref().expect("it was prepared");
+        tree.find(wanted, positions);
+        found.extend(positions.drain(..).map(|at| keys[at]));
+        if !self.added.is_empty() {
+            found.extend(self.added.iter().filter(|added| wanted.meets(**added)));
+            found.sort_unstable();
+            found.dedup();
+        }
+    }
 }
 
 #[inline]
@@ -53,75 +74,45 @@ pub fn boxes_meet(row: &[u8], other: &[u8]) -> bool {
     box_of(row).meets(box_of(other))
 }
 
-/// The rows of a span whose boxes meet that of `row`, in order. It seeks past the others.
-pub fn meeting<'a>(row: &[u8], rows: Rows<'a>, span: &Span) -> impl Iterator<Item = (&'a [u8], i64)> {
-    let (wanted, to, mut from) = (box_of(row), span.bounds().1, Some(Included(span.from.clone())));
-    let next_matches = move || {
-        let (mut start, mut matches) = (from.take()?, Vec::new());
-        loop {
-            freshet_limits::interruption_point();
-            let mut misses = 0;
-            let last = rows.range(start.as_ref().map(Vec::as_slice), to).find(|&(row, count)| {
-                if wanted.meets(box_of(row)) {
-                    matches.push((row, count))
-                } else {
-                    misses += 1
-                }
-                misses == ROWS_PER_SEEK || matches.len() == MATCHES_AT_ONCE
-            });
-            let Some((last, _)) = last else { return Some(matches) };
-            if misses < ROWS_PER_SEEK {
-                from = Some(Excluded(last.to_vec()));
-                return Some(matches);
-            }
-            let (Some(next), Included(bytes) | Excluded(bytes)) = (wanted.next_meeting(box_of(last)), start) else {
-                return Some(matches);
-            };
-            start = Included(with_key(bytes, last[0], next));
-        }
-    };
-    std::iter::from_fn(next_matches).flatten()
+/// The rows of a span whose boxes meet that of `row`, in order.
+pub fn meeting<'a>(row: &[u8], rows: Rows<'a>, span: &Span) -> impl Iterator<Item = (&'a [u8], i64)> + use<'a> {
+    boxes::meeting(box_of(row), rows, (span.from.clone(), span.before.clone()))
 }
 
-fn with_key(mut bytes: Vec<u8>, first: u8, key: BoxKey) -> Vec<u8> {
-    bytes.clear();
-    bytes.push(first);
-    bytes.extend(key.0.to_be_bytes());
-    bytes
-}
-
-/// Offers each of these changes the rows whose boxes meet its own. Many probes under one key share one pass over its rows.
+/// Offers each of these changes the rows whose boxes meet its own. Many probes under one key share a tree.
 pub fn offer_near<'a>(
+    (shape, side): (&Shape, usize),
     changes: &[Change],
     mut probes: Vec<(usize, Key<'a>, Rows<'a>)>,
     matcher: &mut Matcher<'a, '_>,
 ) -> Result<(), OverBudget> {
     let place = |(_, key, _): &(usize, Key<'a>, Rows)| (key.vnode(), key.bytes());
     probes.sort_by_key(place);
-    let mut found = Vec::new();
+    let (mut kept, mut positions, mut keys, mut found) = (shape.tree.borrow_mut(), Vec::new(), Vec::new(), Vec::new());
     for of_key in probes.chunk_by(|a, b| place(a) == place(b)) {
-        let ((_, key, rows), rows_max) = (of_key[0], of_key.len() * ROWS_PER_PROBE);
-        let mut all = Vec::new();
-        if of_key.len() >= PROBES_MIN && matcher.has_fuel() && estimated_count(rows) <= rows_max {
-            all.extend(rows.iter().take(rows_max + 1));
-        }
-        if all.is_empty() || all.len() > rows_max {
+        let (_, key, rows) = of_key[0];
+        let is_broadcast = side != RIGHT && key.vnode() == Vnode::SHARED && key.bytes().is_empty();
+        let is_kept = is_broadcast && matcher.has_fuel() && kept.prepare(rows, of_key.len());
+        let all = if is_kept || !matcher.has_fuel() { None } else { boxes::all_if_worthwhile(rows, of_key.len()) };
+        if !is_kept && all.is_none() {
             of_key.iter().try_for_each(|(at, ..)| matcher.offer_span(*at, key, rows, Span::ALL))?;
             continue;
         }
-        let tree = BoxTree::new(all.iter().map(|(row, _)| box_of(row)).collect());
+        let tree = BoxTree::new(all.iter().flatten().map(|(row, _)| box_of(row)));
         for &(at, ..) in of_key {
-            if matcher.admits(at, key, Span::ALL) {
-                tree.find(box_of(changes[at].row), &mut found);
-                matcher.offer(at, key, found.drain(..).map(|position| all[position]), Some(Span::ALL))?;
+            if !matcher.admits(at, key, Span::ALL) {
+                continue;
+            } else if let Some(all) = &all {
+                tree.find(box_of(changes[at].row), &mut positions);
+                found.extend(positions.drain(..).map(|position| all[position]));
+            } else {
+                kept.find(box_of(changes[at].row), &mut positions, &mut keys);
+                keys.drain(..).for_each(|key| boxes::find_equal(key, rows, &mut found));
+            }
+            if !found.is_empty() {
+                matcher.offer(at, key, found.drain(..), Some(Span::ALL))?;
             }
         }
     }
     Ok(())
-}
-
-/// It goes by the size of the first few.
-fn estimated_count(rows: Rows) -> usize {
-    let sample: usize = rows.iter().take(ROWS_PER_SEEK).map(|(row, _)| row.len()).sum();
-    rows.size() * ROWS_PER_SEEK / sample.max(1)
 }

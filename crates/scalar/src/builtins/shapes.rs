@@ -10,7 +10,7 @@ use freshet_geo::{
 };
 
 use super::Builtin;
-use crate::eval::kernel::{Bool, Bytea, Float8, Geography, Geometry, Int4, Json, Jsonb, Text, Uuid};
+use crate::eval::kernel::{Bool, Bytea, Float8, Geography, Geometry, Int4, Json, Jsonb, Text, Timestamp, Uuid};
 use crate::shapes::PLACES;
 use crate::text::json::print_jsonb;
 
@@ -120,7 +120,13 @@ pub(super) const ON_THE_EARTH: &[Builtin] = builtins! {
 pub(super) const FOR_JOINS: &[Builtin] = builtins! {
     total "box key"(shape: Geometry, reach: Float8) -> Uuid = if reach < 0.0 { BoxKey::everywhere() } else { BoxKey::of(plane::surroundings(shape, reach)) }.0.to_be_bytes();
     total "box key"(shape: Geography, metres: Float8) -> Uuid = BoxKey::of(sphere::surroundings(shape, metres)).0.to_be_bytes();
+    total "boxes meet"(a: Uuid, b: Uuid) -> Bool = key(a).meets(key(b));
+    total "before period ends"(time: Timestamp, end: Timestamp) -> Bool = time < end;
 };
+
+fn key(bytes: impl AsRef<[u8]>) -> BoxKey {
+    BoxKey(u128::from_be_bytes(*bytes.as_ref().first_chunk().expect("a uuid has 16 bytes")))
+}
 
 fn geography(geometry: &[u8]) -> freshet_geo::Result<Vec<u8>> {
     sphere::from_geometry(Shape::stored(geometry))

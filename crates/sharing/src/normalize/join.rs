@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use freshet_bounds::{BEFORE_PERIOD_ENDS, BOXES_MEET, Surroundings};
 use freshet_plan::{Expr, ExprKind, Fingerprint, Function, JoinKey, JoinKind, Plan};
 use freshet_scalar::can_fail;
 
@@ -111,14 +112,30 @@ impl Normalizer<'_> {
 
         let mut output = left.clone();
         output.columns.extend(right.columns.iter().map(|column| self.sources.rename(alias, column)));
+        // The exact test of a spatial join can fail. Above the join, it keeps no view from sharing the search by boxes.
+        let width = left.columns.len();
+        let spatial = freshet_bounds::spatial_sides(join, width).filter(|_| join.kind == JoinKind::Inner);
+        let boxes_meet = spatial.map(|sides| {
+            let keys = [0, width].into_iter().zip(sides).map(|(start, Surroundings { shape, reach })| {
+                let inline = |expr: Expr| output.inline(&expr.remap(&|column| start + column));
+                Surroundings { shape: inline(shape), reach: reach.map(inline) }.key()
+            });
+            Expr::call(Function::Named(BOXES_MEET.to_owned()), keys.collect(), freshet_plan::Type::Bool)
+        });
         let stays = |conjunct: &&Expr| {
+            if boxes_meet.is_some() {
+                let is_period =
+                    matches!(&conjunct.kind, ExprKind::Call(Function::Named(name), _) if name == BEFORE_PERIOD_ENDS);
+                return is_period || compares_sides(conjunct, width) && !can_fail(&output.inline(conjunct));
+            }
             join.kind != JoinKind::Inner
                 || join.keys.is_empty()
                 || compares_sides(conjunct, left.columns.len()) && !can_fail(&output.inline(conjunct))
         };
         let (staying, lifted): (Vec<_>, Vec<_>) = join.condition.iter().flat_map(Expr::conjuncts).partition(stays);
         let inline = |exprs: Vec<&Expr>| exprs.into_iter().flat_map(|expr| conjuncts(&output.inline(expr))).collect();
-        let (staying, mut filter): (Conjuncts, Conjuncts) = (inline(staying), inline(lifted));
+        let (mut staying, mut filter): (Conjuncts, Conjuncts) = (inline(staying), inline(lifted));
+        let is_spatial = boxes_meet.is_some_and(|boxes_meet| staying.insert(boxes_meet));
 
         let (mut keys, condition) = (inline_keys(join, &left, &right), Expr::all(staying.into_iter().collect()));
         if join.kind == JoinKind::Inner
@@ -138,7 +155,10 @@ impl Normalizer<'_> {
         if join.filters_commute_right() {
             filter.extend(std::mem::take(&mut join.right.filter).iter().map(|expr| self.sources.rename(alias, expr)));
         }
-        Query { rows: Rows { source: self.sources.add(Source::Join(join), append_only), filter }, ..output }
+        let query =
+            Query { rows: Rows { source: self.sources.add(Source::Join(join), append_only), filter }, ..output };
+        // The exact test must rise no further, or the next join would store a fence with each pair.
+        if is_spatial { self.fence(query) } else { query }
     }
 }
 

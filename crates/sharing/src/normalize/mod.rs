@@ -93,6 +93,7 @@ impl<'a> Normalizer<'a> {
                 query
             }
             Op::AsOf(as_of) => self.as_of(as_of, plan, needed),
+            Op::Nearest(nearest) => self.nearest(nearest, plan, needed),
             Op::Union | Op::Series { .. } | Op::Unnest(_) | Op::TopN(_) | Op::Window(_) | Op::Closed(_) => {
                 self.step(plan, needed)
             }

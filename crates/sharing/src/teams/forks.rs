@@ -169,7 +169,7 @@ pub fn goes_by_arrival(catalog: &Catalog, task: &Task) -> bool {
         Task::Op(Op::Late(_)) | Task::Stamp => true,
         Task::Op(Op::View(_) | Op::Values(_) | Op::Now | Op::Filter(_) | Op::Project(_) | Op::Union)
         | Task::Op(Op::Series { .. } | Op::Unnest(_) | Op::Join(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_))
-        | Task::Op(Op::AsOf(_) | Op::Closed(_))
+        | Task::Op(Op::AsOf(_) | Op::Closed(_) | Op::Nearest(_))
         | Task::Select(_)
         | Task::Partials(_)
         | Task::Totals(_)

@@ -52,6 +52,18 @@ fn many_views_that_filter_by_different_lookups_share_one_join() {
 }
 
 #[test]
+fn views_over_the_same_fences_share_one_spatial_join() {
+    let (fence, place) = ("ST_MakeEnvelope(0, 0, shops.shop, 2)", "ST_Point(ticket, item)");
+    let mut cluster = with_views([
+        format!("SELECT ticket FROM sales JOIN shops ON ST_Covers({fence}, {place}) WHERE city = 'rome'"),
+        format!("SELECT count(*) FROM sales JOIN shops ON ST_Intersects({place}, {fence}) WHERE item = 1"),
+        format!("SELECT max(rent) FROM sales, shops WHERE ST_Within({place}, {fence})"),
+    ]);
+    assert_eq!(cluster.count(is_join), 1);
+    assert_eq!(["v0", "v1", "v2"].map(|view| cluster.read(view)), ["1; 2", "2", "150"]);
+}
+
+#[test]
 fn all_spellings_of_a_window_share_one_copy_of_the_facts() {
     let windows = [
         "WHERE sold_at > (SELECT at FROM clock) - INTERVAL '1 day'",

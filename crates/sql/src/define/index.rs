@@ -10,6 +10,9 @@ use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
     pub(super) fn create_index(&mut self, create: &CreateIndex) -> Result<bool> {
+        if create.is_spatial {
+            return self.check_spatial_index(create).map(|()| false);
+        }
         let name =
             create.name.clone().unwrap_or_else(|| self.unused_index_name(&create.relation, &create.columns, "idx"));
         if create.if_not_exists && self.is_taken(&name) {
@@ -19,6 +22,15 @@ impl Definer<'_> {
         let index = self.index(name, &create.relation, &create.columns)?;
         self.add_view(index);
         Ok(true)
+    }
+
+    /// Spatial joins keep their own rows in order, so the index of a PostGIS schema is accepted and makes nothing.
+    fn check_spatial_index(&self, create: &CreateIndex) -> Result<()> {
+        let (_, columns) = self.catalog.describe(self.existing(&create.relation, crate::syntax::RelationKind::Table)?);
+        create.columns.iter().try_for_each(|name| {
+            let is_shape = columns[super::table::position(columns, name)?].ty.as_shape().is_some();
+            crate::error::refuse(!is_shape, "the index method gist, for anything but a shape,")
+        })
     }
 
     /// An index of a relation as it is now.

@@ -80,7 +80,9 @@ struct Witness {
 /// Unlike the binder, this can tell which of its columns are read.
 pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
     rel.inputs = rel.inputs.into_iter().map(|input| defer_lateral_errors(context, input)).collect::<Result<_>>()?;
-    let (Some(JoinKind::Inner | JoinKind::Left), [left, right]) = (rel.join_kind(), &mut rel.inputs[..]) else {
+    let is_unconditional = rel.conjuncts().is_empty();
+    let (Some(kind @ (JoinKind::Inner | JoinKind::Left)), [left, right]) = (rel.join_kind(), &mut rel.inputs[..])
+    else {
         return Ok(rel);
     };
     let (outer, mut rows) = (right.free(), &*right);
@@ -99,6 +101,9 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
         return carry::carry_out_of_lateral(context, rel);
     }
     let mut rows = right;
+    while is_unconditional && is_computed_late(rows, kind) {
+        rows = &mut rows.inputs[0];
+    }
     while is_harmless(rows) {
         rows = &mut rows.inputs[0];
     }
@@ -112,6 +117,18 @@ pub fn defer_lateral_errors(context: &Context, mut rel: Rel) -> Result<Rel> {
         left.update(|left| left.join(JoinKind::Anti, witness.filter(vec![is_not_null(raise)]), Vec::new()));
     }
     Ok(rel)
+}
+
+/// Whether it is the select list of a top-N, and is computed only above its join, for the rows that have asked for it. Its
+/// witness would have to build that top-N again.
+fn is_computed_late(rel: &Rel, kind: JoinKind) -> bool {
+    let Op::Project(exprs) = &rel.op else { return false };
+    let is_late = |expr: &Expr| {
+        let is_small = crate::rel::exprs::size(expr) <= crate::limits::INLINED_NODES_MAX / 4;
+        !can_fail(expr)
+            || is_small && (kind == JoinKind::Inner || crate::rel::is_null_without_row(expr, &expr.columns()))
+    };
+    matches!(rel.inputs[0].op, Op::TopN(_)) && exprs.iter().all(is_late)
 }
 
 /// Whether the topmost operator is a filter or a projection that can't fail.
@@ -265,7 +282,8 @@ impl<'a> Deferral<'a> {
     /// row, and its witness would store all rows that a sliding window drops.
     fn is_deferred(&self, expr: &Expr, is_topmost: bool) -> bool {
         let is_bound = || !is_topmost && is_over(expr, &self.moving) && is_shifted_time(expr);
-        can_fail(expr) && (self.is_trying || !is_over(expr, &self.outer) && !is_bound())
+        let is_spatial = || !can_fail(&super::nearest::without_spatial_calls(expr, &self.outer));
+        can_fail(expr) && (self.is_trying || !is_over(expr, &self.outer) && !is_bound() && !is_spatial())
     }
 
     /// The expression, but NULL where it fails.

@@ -18,6 +18,7 @@ mod join_order;
 mod kept_keys;
 mod lower;
 mod moving;
+mod nearest;
 mod notes;
 mod panes;
 mod partitions;
@@ -159,6 +160,7 @@ const PASSES: &[Pass] = &[
 /// The passes that run after lowering, on the plan in its canonical form, in which equal subplans can be recognized.
 const PLAN_PASSES: &[(&str, PlanPass)] = &[
     ("FindAsOfJoins", |_, plan| periods::find_as_of_joins(plan)),
+    ("FindNearest", |_, plan| nearest::find_nearest(plan)),
     ("AddUpPanes", |_, plan| panes::add_up_panes(plan)),
     ("FindPeaks", |_, plan| peaks::find_peaks(plan)),
     ("SlideByPanes", |context, plan| sliding_panes::slide_by_panes(context.catalog, plan)),
@@ -261,7 +263,8 @@ fn check_size(context: &Context, rel: &Rel) -> Result<()> {
 
 /// `stages` counts the operators with state above this one.
 fn check_plan(context: &Context, plan: &Plan, depth: usize, stages: usize) -> Result<()> {
-    let has_state = matches!(plan.op, Op::Join(_) | Op::AsOf(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_));
+    let has_state =
+        matches!(plan.op, Op::Join(_) | Op::AsOf(_) | Op::Nearest(_) | Op::Aggregate(_) | Op::TopN(_) | Op::Window(_));
     let stages = stages + usize::from(has_state);
     context.check_depth(depth)?;
     check_depth(stages.div_ceil(context.room().stages))?;

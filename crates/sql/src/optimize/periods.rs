@@ -92,7 +92,47 @@ fn rewrite(mut plan: Plan, needed: &Ids) -> Plan {
         JoinKind::Full => &[],
         _ => &[1],
     };
-    sides.iter().find_map(|side| as_of_join(&plan, join, *side, needed)).unwrap_or(plan)
+    if let Some(as_of) = sides.iter().find_map(|side| as_of_join(&plan, join, *side, needed)) {
+        return as_of;
+    }
+    if let Some(join) = with_period_end(&plan, join, needed).filter(|_| !sides.is_empty()) {
+        plan.op = Op::Join(join);
+    }
+    plan
+}
+
+/// A spatial join with periods has no key to find one row by. So it stays a join, and is told which column is their end.
+fn with_period_end(plan: &Plan, join: &Join, needed: &Ids) -> Option<Join> {
+    let width = plan.inputs[0].types.len();
+    freshet_bounds::spatial_sides(join, width)?;
+    let (periods, columns, filters) = peel(&plan.inputs[1]);
+    let Op::Window(window) = &periods.op else { return None };
+    let (time, neighbour) = (&window.order.first()?.expr, Ids::from([periods.types.len() - 1]));
+    let is_periods = window.order == [ascending(time.clone())] && window.calls == [neighbour_of(time, true)];
+    if !is_periods || !matches!(time.ty, Type::Timestamp | Type::TimestampTz) {
+        return None;
+    }
+    let start = width + columns.iter().position(|column| column == time)?;
+    let [end] = Vec::from_iter((0..columns.len()).filter(|at| reads_any(&columns[*at], &neighbour)))[..] else {
+        return None;
+    };
+    columns[end].as_column()?;
+
+    let (outer, end) = ((0..width).collect(), width + end);
+    let mut conjuncts = Vec::from_iter(join.condition.as_ref()?.conjuncts().into_iter().cloned());
+    let compared = |conjunct: &Expr, wanted: Comparison, column: usize| {
+        let (bound, comparison, other) = as_across(conjunct, &outer, &[column].into())?;
+        (comparison == wanted && other.as_column().is_some() && !freshet_scalar::can_fail(bound)).then(|| bound.clone())
+    };
+    let bound = take(&mut conjuncts, |conjunct| compared(conjunct, Comparison::Lt, end))?;
+    conjuncts.iter().find(|conjunct| compared(conjunct, Comparison::GtEq, start).as_ref() == Some(&bound))?;
+    let is_read = needed.contains(&end) && end < plan.types.len()
+        || conjuncts.iter().any(|conjunct| conjunct.columns().contains(&end))
+        || join.keys.iter().any(|key| key.right.columns().contains(&(end - width)))
+        || filters.iter().any(|filter| reads_any(filter, &neighbour));
+    let name = Function::Named(freshet_bounds::BEFORE_PERIOD_ENDS.to_owned());
+    conjuncts.push(Expr::call(name, vec![bound, Expr::column(end, time.ty)], Type::Bool));
+    (!is_read).then(|| Join { condition: Expr::all(conjuncts), ..join.clone() })
 }
 
 /// A join's keys and other conjuncts, over its left columns and then its right ones.

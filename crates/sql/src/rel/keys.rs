@@ -137,7 +137,7 @@ impl Rel {
             Op::View(id) => keyed(context.catalog.views[id].materialized.as_ref().and_then(|view| view.key.as_deref())),
             Op::Values(rows) => keyed((rows.len() <= 1).then_some(&[])),
             Op::Now => keyed(Some(&[])),
-            Op::Late(_) | Op::Union | Op::AsOf(_) | Op::Closed(_) => keyed(None),
+            Op::Late(_) | Op::Union | Op::AsOf(_) | Op::Closed(_) | Op::Nearest(_) => keyed(None),
             Op::Filter(_) => of(0).assume(&self.conjuncts()),
             Op::Project(exprs) => {
                 let mut dependencies = of(0);

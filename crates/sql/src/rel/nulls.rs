@@ -109,7 +109,7 @@ impl Rel {
             Op::Late(id) if context.catalog.tables[id].key.is_some() => {
                 defined(&|at| at < freshet_plan::version::WIDTH)
             }
-            Op::AsOf(_) | Op::Closed(_) => unreachable!("only a lowered plan has these"),
+            Op::AsOf(_) | Op::Closed(_) | Op::Nearest(_) => unreachable!("only a lowered plan has these"),
             Op::Table(id) | Op::Late(id) => defined(&|at| context.catalog.never_null(*id).contains(&at)),
             Op::View(_) => Ids::new(),
             Op::Values(rows) => defined(&|at| rows.iter().all(|row| row[at] != Value::Null)),

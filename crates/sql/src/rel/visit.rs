@@ -21,6 +21,11 @@ macro_rules! expression_lists {
                     all.extend(keys.into_iter().flat_map(|key| [&$($mut)? key.left, &$($mut)? key.right]));
                     all.extend(times.into_iter().chain(ties.into_iter().map(|key| &$($mut)? key.expr)));
                 }
+                Op::Nearest(join) => {
+                    let freshet_plan::Nearest { keys, shapes, condition, .. } = &$($mut)? **join;
+                    all.extend(keys.into_iter().flat_map(|key| [&$($mut)? key.left, &$($mut)? key.right]));
+                    all.extend(shapes.into_iter().chain(condition));
+                }
                 Op::Closed(closings) => all.extend(closings.into_iter().map(|closing| &$($mut)? closing.time)),
                 Op::Aggregate(Aggregate { group, calls }) => {
                     all.extend(group);

@@ -53,6 +53,8 @@ pub struct CreateIndex {
     pub if_not_exists: bool,
     pub relation: String,
     pub columns: Vec<String>,
+    /// It says `USING gist`.
+    pub is_spatial: bool,
 }
 
 pub struct DropRelations {
@@ -171,8 +173,11 @@ fn create_index(parser: &mut Parser, if_not_exists: bool) -> Result<CreateIndex>
     };
     parser.expect_keyword_is(Keyword::ON)?;
     let relation = relation_name(&parser.parse_object_name(false)?)?;
-    if parser.parse_keyword(Keyword::USING) && parser.parse_one_of_keywords(&[Keyword::BTREE, Keyword::HASH]).is_none()
-    {
+    let has_method = parser.parse_keyword(Keyword::USING);
+    let is_spatial = has_method && super::tokens::is_word(Some(parser.peek_token_ref()), &["gist", "spgist"]);
+    if is_spatial {
+        parser.advance_token();
+    } else if has_method && parser.parse_one_of_keywords(&[Keyword::BTREE, Keyword::HASH]).is_none() {
         return Err(Error::unsupported(format_args!("the index method {}", parser.peek_token_ref())));
     }
     parser.expect_token(&Token::LParen)?;
@@ -183,7 +188,7 @@ fn create_index(parser: &mut Parser, if_not_exists: bool) -> Result<CreateIndex>
     let columns =
         parser.parse_comma_separated(Parser::parse_order_by_expr)?.into_iter().map(column).collect::<Result<_>>()?;
     parser.expect_token(&Token::RParen)?;
-    Ok(CreateIndex { name, if_not_exists, relation, columns })
+    Ok(CreateIndex { name, if_not_exists, relation, columns, is_spatial })
 }
 
 fn create_table(parser: &mut Parser, name: String, if_not_exists: bool) -> Result<CreateTable> {
