@@ -61,7 +61,9 @@ pub fn spatial_sides(join: &Join, width: usize) -> Option<[Surroundings; 2]> {
 fn sides_of(conjunct: &Expr, width: usize) -> Option<[Surroundings; 2]> {
     let ExprKind::Call(Function::Named(name), args) = &conjunct.kind else { return None };
     let [a, b, rest @ ..] = &args[..] else { return None };
-    if name != BOXES_MEET && (!SPATIAL_PREDICATES.contains(&name.as_str()) || a.ty.as_shape().is_none()) {
+    // The boxes that `&&` compares for geographies lie in space, and are not those of the order.
+    let is_ordered = a.ty.as_shape().is_some_and(|ty| name != "&&" || ty == Type::GEOMETRY);
+    if name != BOXES_MEET && !(SPATIAL_PREDICATES.contains(&name.as_str()) && is_ordered) {
         return None;
     }
     let is_on = |expr: &Expr, side| expr.columns().iter().all(|column| usize::from(*column >= width) == side);

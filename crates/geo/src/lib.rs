@@ -7,6 +7,7 @@
 //! - A released function never changes, since stored views retract what it computed.
 
 mod boxes;
+pub mod buffer;
 pub mod build;
 mod edges;
 mod encoding;

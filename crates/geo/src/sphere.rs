@@ -3,14 +3,14 @@
 //! As in PostGIS, an edge is an arc of a great circle, and the nearest points of two shapes are found on a sphere. Only
 //! the distance between those is measured on the spheroid.
 
-use std::f64::consts::FRAC_PI_2;
+use std::f64::consts::{FRAC_PI_2, PI};
 
 use geo::Coord;
 use libm::{atan2, sincos};
 
 use crate::plane::{fraction_along, line_and_point, sum_of_edges};
 use crate::shape::{Node, Path};
-use crate::spheroid::{self, MEAN_RADIUS};
+use crate::spheroid::{self, ECCENTRICITY_SQUARED, EQUATORIAL_RADIUS, MEAN_RADIUS};
 use crate::{Error, Kind, Rect, Result, Shape, WGS_84, build, invalid, require};
 
 /// Places that are no more than so many radians apart, which is 0.3 µm, are the same. PostGIS has this tolerance too.
@@ -29,6 +29,27 @@ impl Earth {
             Self::Sphere => MEAN_RADIUS * Vector::of(edge[0]).angle(Vector::of(edge[1])),
             Self::Spheroid => spheroid::distance(edge),
         }
+    }
+
+    /// The smaller of the two parts into which a ring divides the earth.
+    fn enclosed(self, ring: Path) -> f64 {
+        let radius_squared = if self == Self::Sphere { MEAN_RADIUS * MEAN_RADIUS } else { spheroid::mean_square() };
+        let (mut sum, mut turned) = (0.0, 0.0);
+        for [a, b] in ring.edges() {
+            let eastwards = libm::remainder(b.x - a.x, 360.0);
+            turned += eastwards;
+            sum += eastwards.signum()
+                * match self {
+                    Self::Sphere => {
+                        let [from, to] = [a, b].map(|it| libm::tan(it.y.to_radians() / 2.0));
+                        radius_squared * spheroid::turning([from, to], eastwards.abs().to_radians())
+                    }
+                    Self::Spheroid => spheroid::area_to_equator([a, b]),
+                };
+        }
+        let hemisphere = 2.0 * PI * radius_squared;
+        let part = if turned.abs() > 180.0 { (hemisphere - sum.abs()).abs() } else { sum.abs() };
+        part.min((2.0 * hemisphere - part).abs())
     }
 }
 
@@ -309,6 +330,86 @@ pub fn length(shape: Shape, earth: Earth) -> f64 {
 
 pub fn perimeter(shape: Shape, earth: Earth) -> f64 {
     edges_of(shape, Kind::Polygon, earth)
+}
+
+/// In square metres.
+pub fn area(shape: Shape, earth: Earth) -> f64 {
+    let of_polygon = |part: Node| part.paths().map(|ring| earth.enclosed(ring)).reduce(|rest, hole| rest - hole);
+    shape.parts().filter(|part| part.kind == Kind::Polygon).filter_map(of_polygon).fold(0.0, |sum, part| sum + part)
+}
+
+/// As `&&`, which compares boxes in space, with axes through the earth's centre, rounded as those in a plane are.
+pub fn boxes_overlap(a: Shape, b: Shape) -> bool {
+    let sides = |shape: Shape| shape.parts().map(box_in_space).reduce(|a, b| [0, 1, 2].map(|it| span(a[it], b[it])));
+    let rounded = |[low, high]: [f64; 2]| Rect { low: [low; 2], high: [high; 2] }.rounded().map(|it| it[0]);
+    let meet = |(a, b): ([f32; 2], [f32; 2])| a[0] <= b[1] && b[0] <= a[1];
+    sides(a).zip(sides(b)).is_some_and(|(a, b)| a.map(rounded).into_iter().zip(b.map(rounded)).all(meet))
+}
+
+fn span(a: [f64; 2], b: [f64; 2]) -> [f64; 2] {
+    [a[0].min(b[0]), a[1].max(b[1])]
+}
+
+/// The least and the greatest value along each axis.
+fn box_in_space(part: Node) -> [[f64; 2]; 3] {
+    let mut sides = [[1.0, -1.0]; 3];
+    for arc in part.paths().flat_map(arcs) {
+        for (axis, side) in sides.iter_mut().enumerate() {
+            let ends = [-1.0, 1.0].map(|end| Vector([0, 1, 2].map(|it| if it == axis { end } else { 0.0 })));
+            let places = arc.ends.into_iter().chain(ends.map(|end| arc.nearest(end)));
+            *side = places.fold(*side, |side, place| span(side, [place.vector.0[axis]; 2]));
+        }
+    }
+    // A polygon that surrounds an axis may bulge up to its end.
+    for axis in [2, 1, 0].into_iter().filter(|_| part.kind == Kind::Polygon) {
+        if (0..3).all(|other| other == axis || sides[other][0] < 0.0 && sides[other][1] > 0.0) {
+            let [low, high] = sides[axis];
+            sides[axis] = [if low > 0.0 { low } else { -1.0 }, if high < 0.0 { high } else { 1.0 }];
+        }
+    }
+    sides
+}
+
+/// The plane that touches the spheroid in a shape's middle, with coordinates in metres. Places are projected onto it from
+/// the earth's centre, which keeps edges straight.
+pub(crate) struct TangentPlane {
+    origin: Vector,
+    /// Eastwards, northwards and upwards.
+    axes: [Vector; 3],
+}
+
+impl TangentPlane {
+    /// Within so many metres of the origin, lengths are off by less than 0.7%.
+    const REACH_MAX: f64 = 500_000.0;
+
+    /// `None` if it is too small for all that is within so many metres of the shape.
+    pub fn under(shape: Shape, metres: f64) -> Option<TangentPlane> {
+        let corners = Vec::from_iter(shape.coords().map(Vector::of));
+        let middle = shape.as_point().or_else(|| Some(centre(&corners)?.place()))?;
+        let (up, (sin, cos)) = (Vector::of(middle), sincos(middle.x.to_radians()));
+        let east = Vector([-sin, cos, 0.0]);
+        let fits = corners.iter().all(|it| MEAN_RADIUS * it.angle(up) + metres.max(0.0) <= Self::REACH_MAX);
+        let radius = EQUATORIAL_RADIUS / (1.0 - ECCENTRICITY_SQUARED * up.0[2] * up.0[2]).sqrt();
+        let origin = Vector(Self::towards(middle).0.map(|it| it * radius));
+        fits.then(|| TangentPlane { origin, axes: [east, up.cross(east), up] })
+    }
+
+    /// The direction of a place from the earth's centre.
+    fn towards(place: Coord) -> Vector {
+        let [x, y, z] = Vector::of(place).0;
+        Vector([x, y, z * (1.0 - ECCENTRICITY_SQUARED)])
+    }
+
+    pub fn project(&self, place: Coord) -> Coord {
+        let ([east, north, up], ray) = (self.axes, Self::towards(place));
+        let back = self.origin.plus(-self.origin.dot(up) / ray.dot(up), ray);
+        Coord { x: -back.dot(east), y: -back.dot(north) }
+    }
+
+    pub fn place(&self, point: Coord) -> Coord {
+        let [x, y, z] = self.origin.plus(point.x, self.axes[0]).plus(point.y, self.axes[1]).0;
+        Vector([x, y, z / (1.0 - ECCENTRICITY_SQUARED)]).place()
+    }
 }
 
 /// As `ST_LineLocatePoint`.

@@ -1,4 +1,4 @@
-//! The length of the shortest way between two places on the WGS 84 spheroid, to about 10 nm.
+//! The length of the shortest way between two places on the WGS 84 spheroid, to about 10 nm, and the area beneath it.
 //!
 //! A geodesic is mapped to a great circle on an auxiliary sphere, as in C. F. F. Karney, "Algorithms for geodesics"
 //! (2013), whose letters this module uses. Newton's method finds the azimuth at which it reaches the second longitude.
@@ -10,12 +10,12 @@ use geo::Coord;
 use libm::{atan2, sincos};
 
 /// In metres.
-const EQUATORIAL_RADIUS: f64 = 6_378_137.0;
+pub const EQUATORIAL_RADIUS: f64 = 6_378_137.0;
 const FLATTENING: f64 = 1.0 / 298.257_223_563;
 const POLAR_RADIUS: f64 = EQUATORIAL_RADIUS * (1.0 - FLATTENING);
 /// The radius of PostGIS's sphere.
 pub const MEAN_RADIUS: f64 = (2.0 * EQUATORIAL_RADIUS + POLAR_RADIUS) / 3.0;
-const ECCENTRICITY_SQUARED: f64 = FLATTENING * (2.0 - FLATTENING);
+pub const ECCENTRICITY_SQUARED: f64 = FLATTENING * (2.0 - FLATTENING);
 
 /// The first term that is left out is below 1e-19.
 const TERMS: usize = 8;
@@ -84,6 +84,11 @@ struct Geodesic {
     slope: f64,
     /// The derivative of the metres by the longitude.
     metres_per_radian: f64,
+    sin_alpha0: f64,
+    k2: f64,
+    sigma: [Angle; 2],
+    /// By how much the longitude on the auxiliary sphere is greater.
+    lag: f64,
 }
 
 impl Geodesic {
@@ -113,32 +118,94 @@ impl Geodesic {
         let reduced_length = (1.0 + u2).sqrt() * sigma1.cos * sigma2.sin
             - (1.0 + u1).sqrt() * sigma1.sin * sigma2.cos
             - sigma1.cos * sigma2.cos * (integral(&ROOT) - integral(&INVERSE_ROOT));
+        let lag = FLATTENING * sin_alpha0 * integral(&LAG);
         Self {
             metres: POLAR_RADIUS * integral(&ROOT),
-            longitude: omega1.until(omega2) - FLATTENING * sin_alpha0 * integral(&LAG),
+            longitude: omega1.until(omega2) - lag,
             slope: (1.0 - FLATTENING) * reduced_length / north2,
             metres_per_radian: EQUATORIAL_RADIUS * sin_alpha0,
+            sin_alpha0,
+            k2,
+            sigma: [sigma1, sigma2],
+            lag,
         }
+    }
+
+    /// What the flattening adds to the area beneath it, which is the term with the paper's `I₄`.
+    fn bulge(&self) -> f64 {
+        const SECOND: f64 = ECCENTRICITY_SQUARED / (1.0 - ECCENTRICITY_SQUARED);
+        // The series of `t(u)`, from that of `asinh √u / √(u + u²)`.
+        let (mut t, mut term) = ([0.0; TERMS], 1.0);
+        for (n, coefficient) in t.iter_mut().enumerate().skip(1) {
+            let next = -term * (2 * n) as f64 / (2 * n + 1) as f64;
+            (*coefficient, term) = (term + next + f64::from(n == 1), next);
+        }
+        // The integrals of the powers of `u` times `sin σ`, each from the one before by parts.
+        let [u1, u2] = self.sigma.map(|sigma| self.k2 * sigma.sin * sigma.sin);
+        let [mut end1, mut end2] = self.sigma.map(|sigma| sigma.cos);
+        let (mut power, mut sum) = (0.0, 0.0);
+        for n in 0..TERMS - 1 {
+            power = ((2 * n) as f64 * self.k2 * power - (end2 - end1)) / (2 * n + 1) as f64;
+            sum += power * t[n + 1..].iter().rev().fold(0.0, |later, it| later * SECOND + it);
+            (end1, end2) = (end1 * u1, end2 * u2);
+        }
+        let cos_alpha0 = (self.k2 / SECOND).max(0.0).sqrt();
+        -ECCENTRICITY_SQUARED * EQUATORIAL_RADIUS * EQUATORIAL_RADIUS * cos_alpha0 * self.sin_alpha0 * sum / 2.0
     }
 }
 
+/// The square of the radius of a sphere with the same area.
+pub fn mean_square() -> f64 {
+    let eccentricity = ECCENTRICITY_SQUARED.sqrt();
+    (EQUATORIAL_RADIUS * EQUATORIAL_RADIUS + POLAR_RADIUS * POLAR_RADIUS * libm::atanh(eccentricity) / eccentricity)
+        / 2.0
+}
+
+/// How far the azimuth turns along a great circle, given the tangents of half of its ends' latitudes.
+pub fn turning([from, to]: [f64; 2], longitude: f64) -> f64 {
+    let (sin, cos) = sincos(longitude.min(PI) / 2.0);
+    2.0 * atan2(sin * (from + to), cos * (1.0 + from * to))
+}
+
 /// In metres, between longitudes and latitudes in degrees.
-pub fn distance([a, b]: [Coord; 2]) -> f64 {
+pub fn distance(ends: [Coord; 2]) -> f64 {
+    solve(ends).metres
+}
+
+/// In square metres, between a geodesic and the equator. It is negative in the south.
+pub fn area_to_equator(ends: [Coord; 2]) -> f64 {
+    let Solution { way: Some(way), betas, longitude, is_mirrored, .. } = solve(ends) else { return 0.0 };
+    let area = mean_square() * turning(betas.map(|it| it.sin / (1.0 + it.cos)), longitude + way.lag) + way.bulge();
+    if is_mirrored { -area } else { area }
+}
+
+struct Solution {
+    metres: f64,
+    /// `None` along the equator.
+    way: Option<Geodesic>,
+    betas: [Angle; 2],
+    longitude: f64,
+    is_mirrored: bool,
+}
+
+fn solve([a, b]: [Coord; 2]) -> Solution {
     // By symmetry the way leads eastwards, from a place in the south to one that is no further from the equator.
     let (far, near) = if a.y.abs() >= b.y.abs() { (a.y, b.y) } else { (b.y, a.y) };
     let [beta1, beta2] = [far, near].map(|latitude| Angle::reduced(if far > 0.0 { -latitude } else { latitude }));
     let degrees = (a.x - b.x).abs();
     let wanted = if degrees > 180.0 { 360.0 - degrees } else { degrees }.to_radians();
+    let solution =
+        |metres, way| Solution { metres, way, betas: [beta1, beta2], longitude: wanted, is_mirrored: far > 0.0 };
     if beta1.sin == 0.0 && wanted <= (1.0 - FLATTENING) * PI {
-        return EQUATORIAL_RADIUS * wanted;
+        return solution(EQUATORIAL_RADIUS * wanted, None);
     }
 
     let mean_cos = (beta1.cos + beta2.cos) / 2.0;
     let (sin, cos) = sincos((wanted / (1.0 - ECCENTRICITY_SQUARED * mean_cos * mean_cos).sqrt()).min(PI));
     let mut heading = atan2(beta1.sin * beta2.cos * cos - beta1.cos * beta2.sin, beta2.cos * sin);
-    let (mut low, mut high, mut metres) = (-FRAC_PI_2, FRAC_PI_2, 0.0);
+    let (mut low, mut high, mut metres, mut last) = (-FRAC_PI_2, FRAC_PI_2, 0.0, None);
     for _ in 0..ITERATIONS_MAX {
-        let way = Geodesic::new(beta1, beta2, heading);
+        let way = last.insert(Geodesic::new(beta1, beta2, heading));
         let excess = way.longitude - wanted;
         metres = way.metres - way.metres_per_radian * excess;
         *(if excess > 0.0 { &mut high } else { &mut low }) = heading;
@@ -148,7 +215,7 @@ pub fn distance([a, b]: [Coord; 2]) -> f64 {
             break;
         }
     }
-    metres.abs()
+    solution(metres.abs(), last)
 }
 
 #[cfg(test)]
@@ -157,6 +224,26 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn areas_are_those_of_geographiclib() {
+        use geo::GeodesicArea;
+        let mut draws = StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let middle = [[0.0, 180.0, 77.0, -5.0], [0.0, 90.0, -89.0, 52.0]]
+                .map(|it: [f64; 4]| *it.choose(&mut draws).unwrap());
+            let size = 10_f64.powi(draws.random_range(-4..3));
+            let corners = [(); 3].map(|()| {
+                let [x, y] = middle.map(|it| it + size * draws.random_range(-0.6..0.6));
+                (libm::remainder(x, 360.0), y.clamp(-90.0, 90.0))
+            });
+            let text = Vec::from_iter([0, 1, 2, 0].map(|at| format!("{} {}", corners[at].0, corners[at].1))).join(",");
+            let shape = crate::from_text(&format!("POLYGON(({text}))")).unwrap();
+            let found = crate::sphere::area(crate::Shape::stored(&shape), crate::sphere::Earth::Spheroid);
+            let expected = geo::Polygon::new(corners.to_vec().into(), Vec::new()).geodesic_area_signed().abs();
+            assert!((found - expected).abs() < 0.2 + 1e-11 * expected, "{text} has {expected} m², and not {found}");
+        }
+    }
 
     #[test]
     fn distances_are_those_of_geographiclib() {

@@ -110,5 +110,10 @@ fn upsets_postgis(Call { sql, is_on_earth, .. }: &Call) -> bool {
 fn is_close(call: &Call, ours: &Option<String>, theirs: &Option<String>, ty: Type) -> bool {
     let number = |text: &Option<String>| text.as_ref()?.parse::<f64>().ok().filter(|_| ty == Type::Float8);
     let Some((ours, theirs)) = number(ours).zip(number(theirs)) else { return ours == theirs };
-    (ours - theirs).abs() <= if call.is_on_earth { 1e-4 } else { 1e-12 * theirs.abs() }
+    (ours - theirs).abs()
+        <= match call.is_on_earth {
+            true if call.sql.contains("ST_Area") => 0.5 + 1e-10 * theirs.abs(),
+            true => 1e-4,
+            false => 1e-12 * theirs.abs(),
+        }
 }

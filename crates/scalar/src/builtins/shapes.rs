@@ -5,8 +5,8 @@
 
 use freshet_geo::sphere::Earth;
 use freshet_geo::{
-    BoxKey, Shape, WGS_84, build, from_geojson, from_text, from_wkb, plane, relate, sphere, to_ewkt, to_geojson,
-    to_wkb, to_wkt,
+    BoxKey, Shape, WGS_84, buffer, build, from_geojson, from_text, from_wkb, plane, relate, sphere, to_ewkt,
+    to_geojson, to_wkb, to_wkt,
 };
 
 use super::Builtin;
@@ -94,12 +94,14 @@ pub(super) const IN_THE_PLANE: &[Builtin] = builtins! {
     total "st_length"(shape: Geometry) -> Float8 = plane::length(shape);
     total "st_perimeter"(shape: Geometry) -> Float8 = plane::perimeter(shape);
     total "st_area"(shape: Geometry) -> Float8 = plane::area(shape);
+    partial "st_buffer"(shape: Geometry, radius: Float8) -> Geometry = buffer::in_plane(shape, radius)?;
     partial "st_azimuth"(from: Geometry, to: Geometry) -> Float8 = plane::azimuth(from, to)?;
     partial "st_linelocatepoint"(line: Geometry, point: Geometry) -> Float8 = plane::locate_on_line(line, point)?;
     partial "st_lineinterpolatepoint"(line: Geometry, fraction: Float8) -> Geometry = plane::point_along(line, fraction)?;
 };
 
 pub(super) const ON_THE_EARTH: &[Builtin] = builtins! {
+    total "&&"(a: Geography, b: Geography) -> Bool = sphere::boxes_overlap(a, b);
     partial "st_intersects"(a: Geography, b: Geography) -> Bool = sphere::intersects(a, b)?;
     partial "st_covers"(a: Geography, b: Geography) -> Bool = sphere::covers(a, b)?;
     partial "st_coveredby"(a: Geography, b: Geography) -> Bool = sphere::covers(b, a)?;
@@ -113,6 +115,9 @@ pub(super) const ON_THE_EARTH: &[Builtin] = builtins! {
     total "st_length"(shape: Geography, spheroid: Bool) -> Float8 = sphere::length(shape, earth(spheroid));
     total "st_perimeter"(shape: Geography) -> Float8 = sphere::perimeter(shape, Earth::Spheroid);
     total "st_perimeter"(shape: Geography, spheroid: Bool) -> Float8 = sphere::perimeter(shape, earth(spheroid));
+    total "st_area"(shape: Geography) -> Float8 = sphere::area(shape, Earth::Spheroid);
+    total "st_area"(shape: Geography, spheroid: Bool) -> Float8 = sphere::area(shape, earth(spheroid));
+    partial "st_buffer"(shape: Geography, metres: Float8) -> Geography = buffer::on_earth(shape, metres)?;
     partial "st_linelocatepoint"(line: Geography, point: Geography) -> Float8 = sphere::locate_on_line(line, point)?;
 };
 

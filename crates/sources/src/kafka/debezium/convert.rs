@@ -31,6 +31,13 @@ pub(super) struct Destination<'a> {
     pub connector: Connector,
 }
 
+/// A shape of PostGIS or MySQL.
+#[derive(Deserialize)]
+struct Geometry {
+    wkb: String,
+    srid: Option<i32>,
+}
+
 impl Destination<'_> {
     pub fn write(self, json: &str, encoding: &Encoding, out: &mut Vec<u8>) -> Result<(), String> {
         let items = |json| serde_json::from_str::<Vec<&RawValue>>(json).ok();
@@ -75,6 +82,13 @@ impl Destination<'_> {
         let is_document = matches!(self.ty, Type::Json | Type::Jsonb);
         let is_temporal = matches!(self.ty, Type::Date | Type::Time | Type::Interval);
         Ok(Some(match (encoding, string(json)) {
+            (_, None)
+                if self.ty.as_shape().is_some()
+                    && let Ok(Geometry { wkb, srid }) = serde_json::from_str(json) =>
+            {
+                let digits = String::from_iter(bytes(&wkb)?.iter().map(|byte| format!("{byte:02x}")));
+                (Value::Text(format!("SRID={};{digits}", srid.unwrap_or(0))), Type::Text)
+            }
             (Encoding::Decimal(scale), Some(text)) => self.number(decimal_text(&bytes(&text)?, (*scale).into())?),
             (Encoding::VariableDecimal, _) => self.number(variable_decimal(json)?),
             (Encoding::Unknown, None) if is_numeric(self.ty) && json.starts_with('{') => {
