@@ -1,6 +1,6 @@
 /** React hooks for live queries. */
 
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
 
 import { type Client, FreshetError, type Live, type Query, type Row, encode } from "./freshet.js";
 
@@ -23,8 +23,13 @@ export type LiveResult = {
 const NOTHING: LiveResult = { rows: [], error: null, loading: true, connected: false, epoch: null, lag_ms: 0, source_lag_ms: 0 };
 
 type Held = { client: Client; key: string; results: Record<string, LiveResult> };
+type Wanted = { key: string; queries: Record<string, string | Query> };
+type Followed = { key: string; leave: AbortController };
 
-/** Follows a query for as long as the component is shown. It starts again when the SQL or a value changes. */
+/**
+ * Follows a query for as long as the component is shown. It starts again when the SQL changes. When only a value changes, as
+ * while a map is dragged, the old rows stay live until the new ones come, and values that change meanwhile are skipped.
+ */
 export function useLiveQuery(client: Client, query: string | Query, everyMs = 0): LiveResult {
   return useLiveQueries(client, { query }, everyMs).query;
 }
@@ -36,21 +41,20 @@ export function useLiveQueries<Name extends string>(
   everyMs = 0,
 ): Record<Name, LiveResult> {
   const names = Object.keys(queries) as Name[];
-  const key = JSON.stringify(names.map((name) => [name, encode(queries[name])]));
+  const encoded = names.map((name) => [name, encode(queries[name])] as const);
+  const [key, texts] = [JSON.stringify(encoded), JSON.stringify(encoded.map(([name, { text }]) => [name, text]))];
   const [held, setHeld] = useState<Held | null>(null);
+  const relay = useRef<Relay | null>(null);
 
   useEffect(() => {
-    const leave = new AbortController();
-    const show = (result: (name: Name) => LiveResult) => {
-      if (!leave.signal.aborted) setHeld({ client, key, results: Object.fromEntries(names.map((it) => [it, result(it)])) });
-    };
-    follow(client, queries, everyMs, leave.signal, show).catch((error) => show(() => ({ ...NOTHING, error, loading: false })));
+    const own = (relay.current = new Relay(client, everyMs, setHeld));
     return () => {
-      leave.abort();
+      own.close();
       // If the same queries come back, these results are old all the same.
       setHeld((last) => last && { ...last, key: "" });
     };
-  }, [client, key, everyMs]);
+  }, [client, texts, everyMs]);
+  useEffect(() => relay.current?.want({ key, queries }), [client, key, everyMs]);
 
   // Another client may be another user, who must not see the last one's rows.
   const results = held?.client === client ? held.results : {};
@@ -59,12 +63,54 @@ export function useLiveQueries<Name extends string>(
   return Object.fromEntries(entries);
 }
 
-async function follow<Name extends string>(
+/** Hands over from one subscription to the next, as the values of the same queries change. It loads one at a time. */
+class Relay {
+  #wanted?: Wanted;
+  #shown?: Followed;
+  #loading?: Followed;
+
+  constructor(
+    readonly client: Client,
+    readonly everyMs: number,
+    readonly hold: (held: Held) => void,
+  ) {}
+
+  want(wanted: Wanted): void {
+    this.#wanted = wanted;
+    if (wanted.key === this.#shown?.key) {
+      this.#loading?.leave.abort();
+      this.#loading = undefined;
+    } else {
+      this.#loading ??= this.#start(wanted);
+    }
+  }
+
+  close(): void {
+    for (const followed of [this.#shown, this.#loading]) followed?.leave.abort();
+  }
+
+  #start({ key, queries }: Wanted): Followed {
+    const own = { key, leave: new AbortController() };
+    const show = (result: (name: string) => LiveResult) => {
+      if (own.leave.signal.aborted) return;
+      if (this.#loading === own) {
+        this.#shown?.leave.abort();
+        [this.#shown, this.#loading] = [own, undefined];
+        this.want(this.#wanted!);
+      }
+      this.hold({ client: this.client, key, results: Object.fromEntries(Object.keys(queries).map((it) => [it, result(it)])) });
+    };
+    follow(this.client, queries, this.everyMs, own.leave.signal, show).catch((error) => show(() => ({ ...NOTHING, error, loading: false })));
+    return own;
+  }
+}
+
+async function follow(
   client: Client,
-  queries: Record<Name, string | Query>,
+  queries: Wanted["queries"],
   everyMs: number,
   signal: AbortSignal,
-  show: (result: (name: Name) => LiveResult) => void,
+  show: (result: (name: string) => LiveResult) => void,
 ): Promise<void> {
   let [shown, changes, contents] = ["", 0, new Map<string, Pick<LiveResult, "rows" | "error">>()];
   for await (const live of client.live([], { queries, everyMs, signal })) {

@@ -4,6 +4,8 @@
 //! none of the four is above a limit that the other sets. The key is that point's place on the Z-order curve, so each
 //! shape has one key whatever its size, and no grid has to suit the data.
 
+use std::ops::Range;
+
 use crate::Rect;
 
 /// The bits of the last dimension. Those of the others are these, shifted left.
@@ -151,19 +153,26 @@ impl BoxTree {
 
     /// Appends the positions of the keys that meet a box, in order.
     pub fn find(&self, wanted: BoxKey, found: &mut Vec<usize>) {
-        if !self.levels[0].is_empty() {
-            self.find_below(self.levels.len() - 1, 0, BoxKey(wanted.limits()).sides(), found);
+        self.find_among(wanted, &(0..usize::MAX), found);
+    }
+
+    /// As [`BoxTree::find`], among some positions. The keys need be in order only within those.
+    pub fn find_among(&self, wanted: BoxKey, among: &Range<usize>, found: &mut Vec<usize>) {
+        if !self.levels[0].is_empty() && !among.is_empty() {
+            self.find_below(self.levels.len() - 1, 0, (BoxKey(wanted.limits()).sides(), among), found);
         }
     }
 
-    fn find_below(&self, level: usize, node: usize, limits: Sides, found: &mut Vec<usize>) {
+    fn find_below(&self, level: usize, node: usize, (limits, among): (Sides, &Range<usize>), found: &mut Vec<usize>) {
+        let shift = level as u32 * FANOUT.ilog2();
+        let places = among.start >> shift..=(among.end - 1) >> shift;
         let mut within = self.levels[level][node].within(limits);
         while within != 0 {
             let at = node * FANOUT + within.trailing_zeros() as usize;
-            if level == 0 {
-                found.push(at)
-            } else {
-                self.find_below(level - 1, at, limits, found)
+            match level {
+                _ if !places.contains(&at) => {}
+                0 => found.push(at),
+                _ => self.find_below(level - 1, at, (limits, among), found),
             }
             within &= within - 1;
         }
@@ -201,6 +210,9 @@ mod tests {
                 };
             }
             assert_eq!((&in_tree, &by_skipping), (&expected, &expected), "{wanted:?}");
+            let mut among = Vec::new();
+            tree.find_among(key, &(70..1025), &mut among);
+            assert_eq!(among, Vec::from_iter(expected.into_iter().filter(|at| (70..1025).contains(at))));
             assert!(BoxKey::everywhere().meets(key) && !BoxKey::NOWHERE.meets(key));
         }
         assert!(!BoxKey::everywhere().meets(BoxKey::NOWHERE));

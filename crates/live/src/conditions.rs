@@ -5,14 +5,16 @@ use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, NULL, Test, column_of, successor};
 use freshet_scalar::nested::{equals_any_of, listed_items};
 
+use crate::spatial::by_box;
+
 /// A choice among conditions may have so many, since a worker tests them one by one on every row.
 const CHOICE_CONDITIONS_MAX: usize = 64;
 
 /// Adds the conjuncts that can be tested on bytes to `conditions`, and returns the conjunction of the others. It also adds
-/// the range that a pattern's prefix implies.
+/// the range that a pattern's prefix implies, and the box that a spatial predicate does.
 pub fn split(predicate: &Expr, conditions: &mut Vec<Condition>) -> Option<Expr> {
     let rest = split_by(predicate, conditions, |it| exact_condition(it, &mut { CHOICE_CONDITIONS_MAX }))?;
-    conditions.extend(rest.conjuncts().into_iter().filter_map(|conjunct| Some(by_prefix(conjunct)?.0)));
+    conditions.extend(rest.conjuncts().into_iter().filter_map(|conjunct| Some(implied(conjunct)?.0)));
     Some(rest)
 }
 
@@ -41,7 +43,7 @@ fn split_by(
 /// As [`condition`], but it may also be a prefix, or a choice among at most `room` conditions.
 fn exact_condition(expr: &Expr, room: &mut usize) -> Option<Condition> {
     *room = room.checked_sub(1)?;
-    if let Some(found) = condition(expr).or_else(|| by_prefix(expr).filter(|it| it.1).map(|it| it.0)) {
+    if let Some(found) = condition(expr).or_else(|| implied(expr).filter(|it| it.1).map(|it| it.0)) {
         return Some(found);
     }
     let alternatives: Vec<Vec<Condition>> = match &expr.kind {
@@ -57,6 +59,11 @@ fn exact_condition(expr: &Expr, room: &mut usize) -> Option<Condition> {
     };
     let column = alternatives.iter().flatten().next()?.column;
     Some(Condition { column, test: Test::AnyOf(alternatives) })
+}
+
+/// A condition that the expression implies, and whether it demands no more.
+fn implied(expr: &Expr) -> Option<(Condition, bool)> {
+    by_prefix(expr).or_else(|| by_box(expr))
 }
 
 /// The range of the texts that begin as a `LIKE` or a `starts_with` demands, and whether it demands no more.

@@ -20,6 +20,7 @@ mod joins;
 mod page;
 mod query;
 mod sifter;
+mod spatial;
 mod stage;
 mod ties;
 

@@ -38,7 +38,11 @@ impl Paging {
     pub fn new(top: &TopN, input: &[Type], names: &[String]) -> Paging {
         let sort_column = |key: &freshet_plan::SortKey| {
             let column = column_of(&key.expr)?;
-            Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first, is_spelled: false })
+            Some(SortColumn {
+                descending: key.descending,
+                nulls_first: key.nulls_first,
+                ..SortColumn::ascending(column)
+            })
         };
         let exprs = top.order.iter().map(|key| -> &Expr { &key.expr });
         let keys = match top.order.iter().map(sort_column).collect() {

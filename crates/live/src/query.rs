@@ -10,11 +10,11 @@ use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test, Visib
 use freshet_scalar::{can_fail, fold, text};
 
 use crate::arrangement::Probe;
-use crate::conditions;
 use crate::page::Paging;
 use crate::sifter::rest_of_condition;
 use crate::stage::Stage;
 use crate::ties::with_ties_of_view;
+use crate::{conditions, spatial};
 
 /// An expression with more nodes than this is not light.
 const LIGHT_NODES_MAX: usize = 100;
@@ -122,6 +122,8 @@ impl Query {
             stages: Vec::new(),
             names: columns.iter().map(|column| column.name.clone()).collect(),
             origins: (0..columns.len()).map(Some).collect(),
+            distances: vec![None; columns.len()],
+            measured: Vec::new(),
             is_light: true,
             steps_bytes: 0,
             can_fail: false,
@@ -273,6 +275,10 @@ struct Builder {
     names: Vec<String>,
     /// For each of them, the source's column that has the same bytes.
     origins: Vec<Option<usize>>,
+    /// For each of them, the order that it gives if it is the distance of a source's column from a point.
+    distances: Vec<Option<SortColumn>>,
+    /// The distances that were computed so far. They may fail, which `can_fail` leaves out.
+    measured: Vec<SortColumn>,
     is_light: bool,
     /// Of the steps so far, by [`size_of_parts`].
     steps_bytes: usize,
@@ -294,6 +300,7 @@ impl Builder {
                         Some(predicate.clone())
                     };
                     self.stages.extend(rest.iter().map(|rest| Stage::filter(&input.types, &self.names, rest)));
+                    self.can_fail |= rest.iter().any(can_fail);
                     Vec::from_iter(rest)
                 }
                 Op::Project(exprs) => {
@@ -301,36 +308,59 @@ impl Builder {
                     self.names =
                         exprs.iter().map(|expr| text::expression(expr, &|at| self.names[at].clone())).collect();
                     let origin = |expr: &Expr| self.origins[expr.as_column().or_else(|| column_of(expr))?];
-                    self.origins = exprs.iter().map(origin).collect();
+                    let distances = Vec::from_iter(exprs.iter().map(|expr| self.distance(expr)));
+                    let mut others = exprs.iter().zip(&distances).filter(|(_, distance)| distance.is_none());
+                    self.can_fail |= others.any(|(expr, _)| can_fail(expr) && !spatial::is_coordinate(expr));
+                    self.measured.extend(distances.iter().flatten());
+                    (self.origins, self.distances) = (exprs.iter().map(origin).collect(), distances);
                     exprs.clone()
                 }
                 other => unreachable!("{other:?} is not a stateless step"),
             };
             self.steps_bytes += size_of_parts(&exprs);
             self.is_light &= exprs.iter().all(is_light) && self.steps_bytes <= LIGHT_STEPS_BYTES_MAX;
-            self.can_fail |= exprs.iter().any(can_fail);
         }
         std::mem::take(&mut self.stages)
+    }
+
+    fn distance(&self, expr: &Expr) -> Option<SortColumn> {
+        if let Some(column) = expr.as_column() {
+            return self.distances[column];
+        }
+        let (column, origin) = spatial::distance(expr)?;
+        Some(SortColumn { from: Some(origin), ..SortColumn::ascending(self.origins[column]?) })
     }
 
     /// The source's columns that a window's entries begin with. There are none if the query needs all its rows, as it
     /// does when a row beyond the page could put it in error.
     fn window_order(&self, top: &TopN, input: &[Type]) -> Vec<SortColumn> {
-        if top.limit.is_none() || self.can_fail || top.order.iter().any(|key| can_fail(&key.expr)) {
+        // The rows for which the first key fails sort first, if that is a distance.
+        let first = top.order.first().filter(|key| !key.descending && !key.nulls_first);
+        let nearest = first.and_then(|key| self.distance(&key.expr));
+        let keys = &top.order[usize::from(nearest.is_some())..];
+        let hides_error =
+            self.measured.iter().any(|it| Some(*it) != nearest) || keys.iter().any(|key| can_fail(&key.expr));
+        if top.limit.is_none() || self.can_fail || hides_error {
             return Vec::new();
         }
         let sort_column = |key: &freshet_plan::SortKey| {
             let column = self.origins[column_of(&key.expr)?]?;
-            Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first, is_spelled: false })
+            Some(SortColumn {
+                descending: key.descending,
+                nulls_first: key.nulls_first,
+                ..SortColumn::ascending(column)
+            })
         };
-        let mut order: Vec<SortColumn> = top.order.iter().map_while(sort_column).collect();
+        let mut order: Vec<SortColumn> = nearest.into_iter().chain(keys.iter().map_while(sort_column)).collect();
         if order.len() < top.order.len() {
             return order;
         }
         // Ties break on the row. The source's first column is mostly a key, so up to it, rows that tie need not all be held.
         for (origin, ty) in self.origins.iter().zip(input) {
             let is_settled = |sort: &SortColumn| sort.column == 0 || Some(sort.column) == *origin && ty.has_one_form();
-            let Some(column) = origin.filter(|_| !order.iter().any(is_settled)) else { break };
+            let Some(column) = origin.filter(|_| !order.iter().filter(|it| it.from.is_none()).any(is_settled)) else {
+                break;
+            };
             order.push(SortColumn { is_spelled: !ty.has_one_form(), ..SortColumn::ascending(column) });
         }
         order
@@ -346,7 +376,9 @@ fn is_light(expr: &Expr) -> bool {
             return !matches!(&expr.kind, ExprKind::Literal(Value::Text(text)) if text.len() > 1024);
         };
         let is_sized = |expr: &Expr| freshet_rows::data_type(expr.ty).is_primitive() || expr.ty == Type::Bool;
-        let is_bounded = !matches!(function, Function::Named(_)) || is_sized(expr) && args.iter().all(is_sized);
+        let is_bounded = !matches!(function, Function::Named(_))
+            || is_sized(expr) && args.iter().all(is_sized)
+            || spatial::is_linear(expr);
         let is_long = expr.ty == Type::VarNumeric && !matches!(function, Function::Case | Function::Coalesce);
         is_bounded && !is_long && *nodes <= LIGHT_NODES_MAX && args.iter().all(|arg| visit(arg, nodes))
     }

@@ -176,7 +176,8 @@ fn the_first_rows_of_a_large_index_are_found_as_they_were_at_an_earlier_epoch() 
 
     let (source, codec) = (Source::View(local.view("by_v")), Codec::rows(&[Type::Int8; 2]));
     let mut first_keys = |conditions, descending| {
-        let order = [1, 0].map(|column| SortColumn { column, descending, nulls_first: descending, is_spelled: false });
+        let order =
+            [1, 0].map(|column| SortColumn { descending, nulls_first: descending, ..SortColumn::ascending(column) });
         let lookup = Lookup { conditions, order: order.into(), limit: Some(3) };
         let question =
             Question::Lookups { source, epoch, lookups: vec![lookup.encode().into()], on_error: OnError::Refuse };

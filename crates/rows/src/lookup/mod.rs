@@ -8,6 +8,7 @@ mod collector;
 mod index;
 mod range;
 mod sieve;
+mod spatial;
 mod visible;
 
 use std::borrow::Cow;
@@ -19,6 +20,7 @@ pub use collector::{Collected, Collector};
 pub use index::{IndexLayout, Place};
 pub use range::IndexRange;
 pub use sieve::{Sieve, SievedPage};
+pub use spatial::{Area, Extent, Measure, Origin};
 pub use visible::Visible;
 
 use crate::{Changes, Codec, Field, numeric};
@@ -28,7 +30,7 @@ pub const NULL: &[u8] = &[0xff];
 const NEGATIVE_ZERO: &[u8] = &[0x01, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
 const ZERO: &[u8] = &[0x01, 0x80, 0, 0, 0, 0, 0, 0, 0];
 
-/// Describes which rows of one view or table are wanted. Every column that it names must be [`is_comparable`].
+/// Describes which rows of one view or table are wanted. Every column that it compares must be [`is_comparable`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lookup {
     /// The conditions, all of which a row must pass.
@@ -54,6 +56,8 @@ pub enum Test {
     Between { from: Vec<u8>, below: Vec<u8> },
     /// The row passes all conditions of one of these alternatives. The column is the first that they test.
     AnyOf(Vec<Vec<Condition>>),
+    /// The value is a shape whose box meets the area.
+    Meets(Area),
 }
 
 impl Condition {
@@ -67,6 +71,7 @@ impl Condition {
             }
             Test::Between { from, below } => (&from[..]..&below[..]).contains(&&*key()),
             Test::AnyOf(alternatives) => alternatives.iter().any(|all| all.iter().all(|it| it.matches(layout, row))),
+            Test::Meets(area) => area.key().meets(layout.box_of(row, self.column, area.extent)),
         }
     }
 
@@ -85,6 +90,8 @@ pub struct SortColumn {
     pub nulls_first: bool,
     /// It sorts by the bytes that it has in a row, as ties do. Those tell equal values apart, such as 0 and -0.
     pub is_spelled: bool,
+    /// It is a shape, and sorts by its distance from here, ascending with NULL last.
+    pub from: Option<Origin>,
 }
 
 /// Whether values of this type can be compared by the bytes that they have in a row.
@@ -186,7 +193,9 @@ impl RowLayout {
     #[inline]
     pub fn write_sort_key(&self, row: &[u8], order: &[SortColumn], out: &mut Vec<u8>) {
         for sort in order {
-            if sort.is_spelled {
+            if let Some(origin) = sort.from {
+                origin.write_distance(self, row, sort.column, out);
+            } else if sort.is_spelled {
                 out.extend_from_slice(self.field(row, sort.column));
             } else {
                 sort.write(&self.key(row, sort.column), out);
@@ -197,7 +206,7 @@ impl RowLayout {
     /// The fields of a sort key.
     pub fn sort_fields(&self, order: &[SortColumn]) -> impl Iterator<Item = Field> {
         order.iter().map(|sort| {
-            let field = self.0[sort.column];
+            let field = if sort.from.is_some() { Field::row(Type::Float8) } else { self.0[sort.column] };
             if sort.is_spelled { field } else { Field::sort(field.ty, sort.descending, sort.nulls_first) }
         })
     }
@@ -222,7 +231,7 @@ fn recoded_key(ty: Type, mut field: &[u8]) -> Cow<'static, [u8]> {
 impl SortColumn {
     /// Ascending order with NULL last, which is the order of [`Field::key`].
     pub fn ascending(column: usize) -> SortColumn {
-        SortColumn { column, descending: false, nulls_first: false, is_spelled: false }
+        SortColumn { column, descending: false, nulls_first: false, is_spelled: false, from: None }
     }
 
     #[inline]
@@ -253,7 +262,7 @@ impl Lookup {
     pub fn range(&self, column: usize) -> Option<(&[u8], &[u8])> {
         let ranges = self.tests(column).filter_map(|test| match test {
             Test::Between { from, below } => Some((&from[..], &below[..])),
-            Test::OneOf(_) | Test::AnyOf(_) => None,
+            Test::OneOf(_) | Test::AnyOf(_) | Test::Meets(_) => None,
         });
         ranges.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
     }
@@ -317,7 +326,7 @@ mod tests {
         ] {
             for (descending, nulls_first) in [(false, false), (false, true), (true, false), (true, true)] {
                 let (order, mut key) = (
-                    [0, 1, 2, 3].map(|column| SortColumn { column, descending, nulls_first, is_spelled: false }),
+                    [0, 1, 2, 3].map(|column| SortColumn { descending, nulls_first, ..SortColumn::ascending(column) }),
                     Vec::new(),
                 );
                 layout.write_sort_key(&Codec::rows(&types).encode_values(&values), &order, &mut key);

@@ -61,7 +61,11 @@ impl IndexRange {
 fn order_of(lookup: &Lookup, columns: &[usize]) -> Option<(SortColumn, usize)> {
     lookup.limit?;
     let varies = |column: usize| lookup.values(column).is_none_or(|values| values.len() != 1);
-    let mut wanted = lookup.order.iter().take_while(|sort| !sort.is_spelled).filter(|sort| varies(sort.column));
+    let mut wanted = lookup
+        .order
+        .iter()
+        .take_while(|sort| !sort.is_spelled && sort.from.is_none())
+        .filter(|sort| varies(sort.column));
     let first = *wanted.next().filter(|sort| columns.first() == Some(&sort.column))?;
     let agrees = |column: &&usize| {
         !varies(**column)
@@ -88,6 +92,7 @@ impl Span {
                 Test::AnyOf(alternatives) => {
                     alternatives.iter().map(|all| Span::of(all, prefix, columns)).fold(nothing(), Span::or)
                 }
+                Test::Meets(_) => Span(Vec::new(), None),
                 _ if column != first => Span(Vec::new(), None),
                 Test::Between { from, below } => Span(after(from), Some(after(below))),
                 Test::OneOf(values) => match &values[..] {

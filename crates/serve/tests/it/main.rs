@@ -16,6 +16,7 @@ mod isolation;
 mod limits;
 mod live;
 mod lost_rights;
+mod maps;
 mod members;
 mod migrations;
 mod moved_reads;
