@@ -33,6 +33,7 @@ nav:
   - Tutorials:
       - docs/tutorial/first-view.md
       - docs/tutorial/live-page.md
+      - docs/tutorial/live-map.md
   - Building an application:
       - docs/how-to/ingest.md
       - docs/how-to/kafka.md

@@ -5,18 +5,19 @@
 import { cluster, watchCluster } from "./lib/cluster.js";
 import { boardPage } from "./pages/board.js";
 import { clusterPage } from "./pages/cluster.js";
+import { mapPage } from "./pages/map.js";
 import { sqlPage } from "./pages/sql.js";
 import { viewsPage } from "./pages/views.js";
 import { drawFault, drawHeader } from "./parts/header.js";
 
-const PAGES = { board: boardPage, cluster: clusterPage, views: viewsPage, sql: sqlPage };
+const PAGES = { board: boardPage, map: mapPage, cluster: clusterPage, views: viewsPage, sql: sqlPage };
 
 const main = document.querySelector("main");
 let shown = null;
 
 function wanted() {
   const [, name, argument = ""] = location.hash.split("/");
-  const exists = Object.hasOwn(PAGES, name) && (name !== "board" || cluster.demo);
+  const exists = Object.hasOwn(PAGES, name) && (cluster.demo || !["board", "map"].includes(name));
   const home = cluster.demo ? "board" : "cluster";
   return exists ? { name, argument: decoded(argument) } : { name: home, argument: "" };
 }

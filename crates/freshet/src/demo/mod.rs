@@ -2,6 +2,7 @@
 //! and in the console.
 
 mod controls;
+mod map;
 
 use std::{cmp::Ordering, net::SocketAddr, time::Duration};
 
@@ -84,12 +85,14 @@ async fn play(layout: Layout, options: Options, controls: UnixListener, postgres
     freshet_bench::set_up(&client, &options, false).await?;
     // For the console's grid.
     client.sql("CREATE INDEX ON shipments (dest_port)").await?;
+    map::set_up(&client).await?;
     let status = watch::Sender::new(client.status().await?);
     let checks = Checks::default();
     tokio::select! {
         outcome = freshet_bench::drive(&client, &options, Shard::ONLY, &checks, &progress, oneshot::channel().0) => outcome.map(drop),
         outcome = show_board(&client, status.subscribe(), postgres) => outcome,
         outcome = controls::serve(controls, &mut cluster) => outcome,
+        never = map::drive(&client) => match never {},
         never = poll_status(&client, &status) => match never {},
     }
 }

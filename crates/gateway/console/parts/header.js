@@ -13,7 +13,7 @@ export function drawHeader(current) {
   patch(
     document.querySelector("header"),
     h("span.brand", h("img", { src: "console/icon.svg", width: 24, alt: "" }), "Freshet"),
-    h("nav", demo && link("board", demo.title), link("cluster", "Cluster"), link("views", "Views"), link("sql", "SQL")),
+    h("nav", demo && [link("board", demo.title), link("map", "Map")], link("cluster", "Cluster"), link("views", "Views"), link("sql", "SQL")),
     status && h("span.faint", `epoch ${grouped(status.visible_epoch)} on gateway ${status.gateway}`),
     h(`span.pill.${toneOf(state)}`, { id: "state" }, state),
   );

@@ -37,6 +37,7 @@ const FILES: &[(&str, &str)] = &embed![
     "lib/values.js",
     "pages/board.js",
     "pages/cluster.js",
+    "pages/map.js",
     "pages/sql.js",
     "pages/views.js",
     "parts/chart.js",

@@ -44,6 +44,19 @@ async function sortAndPage(page) {
   if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
 }
 
+async function dragTheMap(page) {
+  await page.getByRole("link", { name: "Map", exact: true }).click();
+  await page.getByText(/^100 trucks in view/).waitFor();
+  await changes(page.locator("#dwell tbody"));
+  if (process.env.SCREENSHOT) await page.screenshot({ path: `${process.env.SCREENSHOT}.map.png` });
+  const { x, y, height } = await page.locator("svg.map").boundingBox();
+  await page.mouse.move(x + 100, y + 1);
+  await page.mouse.down();
+  await page.mouse.move(x + 100, y + height - 1, { steps: 20 });
+  await page.mouse.up();
+  await page.getByText(/^0 trucks in view/).waitFor();
+}
+
 async function createAndWatchAView(page) {
   const run = async (sql) => {
     await page.getByRole("link", { name: "SQL", exact: true }).first().click();
@@ -67,6 +80,7 @@ async function createAndWatchAView(page) {
 visit(async (page) => {
   await upsetTheWorkers(page);
   await sortAndPage(page);
+  await dragTheMap(page);
   await page.getByRole("link", { name: "Cluster" }).click();
   // The list has only the newest rebalances, and a busy machine adds its own.
   const { rebalances } = await (await page.request.get(new URL("/v1/status", page.url()).href)).json();
