@@ -2,7 +2,9 @@
 
 import io
 import json
+import math
 import os
+import random
 import struct
 from pathlib import Path
 
@@ -10,6 +12,7 @@ import psycopg
 import pyarrow
 import pyarrow.parquet
 from connectors_rig import TOOLS, Http, Postgres, have_sent
+from durability import freshet, move_nodes, until_saved
 from psycopg.types import TypeInfo
 from rig import Cluster, bug, main, until
 
@@ -101,6 +104,64 @@ def shapes_are_altered_between_databases():
         [[redrawn]] = postgres.run("SELECT shape FROM fences WHERE id = 2")
         is_posted = until(lambda: redrawn in str(receiver.posts), 60)
         return not (at_first and later and is_named and is_posted), f"equal: {at_first}, {later}; {named}; posted: {is_posted}"
+
+
+@bug
+def nearest_trucks_go_wrong_through_changes():
+    """A view of the nearest trucks, which calls a function over a table with versions, differs from its definition or from its
+    sink's table once it was replaced, forked off, recovered or restored."""
+    burnt = "(SELECT max(length(translate(repeat('a', size), repeat('b', size), ''))) FROM fuse) > 0"
+    draws, trucks, wrong = random.Random(1), {}, []
+    loads = {load: (draws.random(), draws.random()) for load in range(20)}
+
+    def define(count):
+        cluster.run(f"""CREATE OR REPLACE FUNCTION nearest_to(here geometry) RETURNS TABLE (truck INT) LANGUAGE sql
+                        AS 'SELECT id FROM trucks ORDER BY place <-> here LIMIT {count}'""")
+
+    def move():
+        pings = [(draws.randrange(300), draws.random(), (draws.random(), draws.random())) for _ in range(300)]
+        rows = [{"id": truck, "version": int(when * 1e15), "place": "POINT({} {})".format(*place)} for truck, when, place in pings]
+        assert until(lambda: cluster.send("trucks", rows)[0] == 200, 60)
+        trucks.update({truck: (when, place) for truck, when, place in sorted(pings) if when >= trucks.get(truck, (0,))[0]})
+
+    def first(here, count):
+        return sorted(trucks, key=lambda truck: math.dist(here, trucks[truck][1]))[:count]
+
+    def sent(query):
+        return postgres.run("SELECT to_regclass('nearest')") != [[None]] and [[*map(int, row)] for row in postgres.run(query)]
+
+    def check(when, count):
+        move()
+        wanted, query = sorted([load, truck] for load, here in loads.items() for truck in first(here, count)), "TABLE nearest ORDER BY 1, 2"
+        is_right = until(lambda: cluster.sql(query)[1].get("rows") == wanted, 120)
+        if not is_right or when != "restored" and not until(lambda: sent(query) == wanted, 60):
+            wrong.append(when)
+
+    with Cluster(workers=2) as cluster, Postgres(POSTGIS) as postgres:
+        cluster.run("""CREATE TABLE trucks (id INT PRIMARY KEY, version BIGINT, place geometry(Point)) WITH (version_column = 'version');
+            CREATE TABLE loads (id INT PRIMARY KEY, place geometry(Point));
+            CREATE TABLE fuse (id INT PRIMARY KEY, size INT); INSERT INTO fuse VALUES (0, 1)""")
+        cluster.send("loads", [{"id": load, "place": "POINT({} {})".format(*place)} for load, place in loads.items()])
+        define(2)
+        cluster.run(f"CREATE MATERIALIZED VIEW nearest AS SELECT id, truck FROM loads, nearest_to(place) WHERE {burnt}")
+        cluster.run(f"CREATE SINK back FROM nearest WITH ({postgres.options})")
+        check("at first", 2)
+        define(3)
+        check("replaced", 3)
+        cluster.send("fuse", [{"id": 0, "size": 55_000}])
+        assert until(lambda: move() or cluster.forked(), 60), "the view was not forked off"
+        cluster.send("fuse", [{"id": 0, "size": 1}])
+        check("forked", 3)
+        cluster.kill("w1")
+        check("recovered", 3)
+        until_saved(cluster)
+        assert freshet("backup", "--store", cluster.store, "--to", cluster.folder / "backup")[0] == 0
+        assert freshet("restore", "--from", cluster.folder / "backup", "--store", cluster.folder / "restored")[0] == 0
+        move_nodes(cluster, cluster.folder / "restored")
+        assert cluster.settles(60)
+        define(4)
+        check("restored", 4)
+        return bool(wrong), f"wrong: {wrong}"
 
 
 if __name__ == "__main__":

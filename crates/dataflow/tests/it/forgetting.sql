@@ -37,8 +37,8 @@ keys: SELECT e.k, sum(e.x * f.x) FROM e ASOF JOIN f ON e.k = f.k AND e.ts >= f.t
 keys: SELECT e.k, sum(f.x) FROM e ASOF LEFT JOIN f ON e.k = f.k AND e.ts < f.ts GROUP BY 1
 keys: SELECT k, sum((SELECT x FROM f WHERE f.k = e.k AND f.ts < e.ts ORDER BY ts DESC, id LIMIT 1)) FROM e GROUP BY 1
 keys: SELECT a, sum(x) FROM e JOIN versioned FOR SYSTEM_TIME AS OF e.ts USING (k) GROUP BY a
-keys: SELECT a, sum(x) FROM e JOIN versioned v FOR SYSTEM_TIME AS OF e.ts ON ST_DWithin(ST_Point(v.k, a), ST_Point(e.k, x / 400.0), 1) GROUP BY a
-keys: SELECT a, count(*) FROM e LEFT JOIN versioned v FOR SYSTEM_TIME AS OF e.ts ON ST_Covers(ST_MakeEnvelope(v.k, 0, v.k + a, 500), ST_Point(e.k, x)) GROUP BY a
+keys: SELECT a, sum(x) FROM e JOIN versioned FOR SYSTEM_TIME AS OF e.ts AS v ON ST_DWithin(ST_Point(v.k, a), ST_Point(e.k, x / 400.0), 1) GROUP BY a
+keys: SELECT a, count(*) FROM e LEFT JOIN versioned FOR SYSTEM_TIME AS OF e.ts AS v ON ST_Covers(ST_MakeEnvelope(v.k, 0, v.k + a, 500), ST_Point(e.k, x)) GROUP BY a
 result: SELECT date_trunc('second', ts), a, count(DISTINCT id::text) FROM e JOIN versioned FOR SYSTEM_TIME AS OF e.ts USING (k) GROUP BY 1, 2
 keys: SELECT k, count(*) FROM expiring WHERE ts > now() - INTERVAL '3 seconds' GROUP BY k
 -- These do grow, and must be said to.
