@@ -1120,3 +1120,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5190](5190-where-the-time-goes-on-300-cores.md) Where the time goes on 300 cores
 - [5342](5342-ids-are-producer-sequences-and-migrations-are-transactions.md) Ids are producers' sequences, and migrations are transactions
 - [5343](5343-runs-of-row-writes-are-bound-but-not-planned.md) A run of writes to single rows is bound, but not planned
+- [5321](5321-the-nearest-are-a-spatial-join-with-a-reach.md) The nearest few are a spatial join with a reach
+- [5322](5322-spatial-joins-forget-and-are-shared.md) Spatial joins forget, and are shared
