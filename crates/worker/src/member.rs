@@ -2,6 +2,7 @@
 //! every read and upload on that generation's behalf.
 
 use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,7 +27,7 @@ use crate::checkpoint::{Draft, Keys, Part};
 use crate::jobs::Saving;
 use crate::loader::Parcel;
 use crate::peers::Peers;
-use crate::pipeline::{Fetch, Fetched, Pipeline};
+use crate::pipeline::{Fetch, Fetched, Pipeline, Runnable};
 use crate::spilling::Merging;
 
 /// How often a damaged or missing object is tried again, in case it was misread or has been restored.
@@ -67,8 +68,8 @@ pub struct Member {
     pub began: Instant,
     catalog: Option<LastCatalog>,
     pub pipeline: Pipeline,
-    /// One that the pipeline has given out, and that needs a job.
-    pub held_stage: Option<crate::pipeline::Runnable>,
+    /// Those that the pipeline has given out, and that need jobs.
+    pub held_stages: VecDeque<Runnable>,
     pub exchange: Exchange,
     pub peers: Peers,
     pub io: FuturesUnordered<BoxFuture<'static, Io>>,
@@ -152,7 +153,7 @@ impl Member {
             upload_turn: Instant::now(),
             merging: None,
             fault: None,
-            held_stage: None,
+            held_stages: VecDeque::new(),
             suspect: None,
             assignment,
         };

@@ -2,6 +2,7 @@
 //! beside each other and beside the jobs.
 
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use freshet_protocol::engine::{Engine, StageEnd};
 use freshet_protocol::{Epoch, Generation, Stage};
@@ -15,6 +16,9 @@ use crate::jobs::{Finished, Outcome};
 use crate::member::Member;
 use crate::node::Worker;
 use crate::pipeline::Runnable;
+
+/// No stage starts beside a job that has taken this long. An engine whose own thread is stuck must not look as if it got on.
+const JOB_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// A stage that has ended, with when and for which generation it was started.
 pub(crate) type Ended = (Generation, Instant, Finished);
@@ -62,9 +66,12 @@ impl Worker {
 
     /// Starts those that need no job.
     pub(crate) fn start_stages(&mut self) {
+        if self.job.is_some() && self.job_began.elapsed() > JOB_TIME_MAX {
+            return;
+        }
         let Worker { compute, member, stages, generation, .. } = self;
         let member = member.as_mut().filter(|member| member.is_running() && member.fault.is_none());
-        let Some((engine, Member { pipeline, exchange, held_stage, needs_pause, .. })) =
+        let Some((engine, Member { pipeline, exchange, held_stages, needs_pause, .. })) =
             compute.concurrent_stages().zip(member)
         else {
             return;
@@ -75,7 +82,7 @@ impl Worker {
                     let end = stages.add(*generation, part.step.epoch, Stage(0));
                     engine.begin(part.work, part.step, fetched.slices, end);
                 }
-                Runnable::Begin(..) => assert!(held_stage.replace(runnable).is_none(), "epochs begin one at a time"),
+                Runnable::Begin(..) => held_stages.push_back(runnable),
                 Runnable::Resume(epoch, stage, arrivals) => {
                     let end = stages.add(*generation, epoch, stage);
                     engine.resume(epoch, stage, Box::new(|| arrivals.into_payloads()), end);
