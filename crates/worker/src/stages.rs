@@ -59,8 +59,8 @@ impl Worker {
         let needs_job = self.compute.concurrent_stages().is_none();
         let member = self.sound_member().filter(|member| member.fault.is_none())?;
         member
-            .held_stage
-            .take()
+            .held_stages
+            .pop_front()
             .or_else(|| needs_job.then(|| member.pipeline.next(&mut member.exchange, member.needs_pause))?)
     }
 
