@@ -24,7 +24,7 @@ pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use reqwest::Url;
 pub use status::{
-    FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, SourceLag, Status, Stop, TeamPlacement, Usage,
+    Backfill, FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, SourceLag, Status, Stop, TeamPlacement, Usage,
     WorkerStatus,
 };
 pub use subscription::Subscription;

@@ -35,6 +35,8 @@ pub struct Status {
     /// The teams of all pools.
     pub teams: Vec<PoolStatus>,
     pub rebalances: Vec<Rebalance>,
+    /// The backfill that is running.
+    pub build: Option<Backfill>,
     pub bottleneck: Option<String>,
     pub problems: Vec<String>,
     pub failing_views: Vec<FailingView>,
@@ -45,6 +47,23 @@ pub struct Status {
     /// The fields that this client has no name for.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
+}
+
+/// How far new views and indexes have come through the rows that were there before them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Backfill {
+    pub version: u64,
+    /// From 0 to 1.
+    pub progress: f32,
+    pub waits_for_room: bool,
+}
+
+impl std::fmt::Display for Backfill {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let waits = if self.waits_for_room { ", and it waits for a worker's memory or disk" } else { "" };
+        write!(out, "backfill: {:.0}% of the rows are fed{waits}", (100.0 * self.progress).floor())
+    }
 }
 
 /// How long ago a table's source was last known to be read to its end.

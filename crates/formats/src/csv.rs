@@ -18,11 +18,15 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     }
     // Blank lines before the header are skipped. The spaces that begin it may belong to a name, unless a quote follows.
     let line_start = blank.iter().rposition(|byte| b"\r\n".contains(byte)).map_or(0, |end| end + 1);
+    let mut row_ends = CsvRowEnds::default();
+    row_ends.find(body);
+    let skips_spaces = body[blank.len()] == b'"' && row_ends.separator() != b'\t';
     let mut reader = Reader {
-        rest: &body[if body[blank.len()] == b'"' { blank.len() } else { line_start }..],
+        rest: &body[if skips_spaces { blank.len() } else { line_start }..],
         line_breaks: CsvLineBreaks::default(),
+        separator: row_ends.separator(),
     };
-    let blame = |error| blame_separator(&body[blank.len()..], error);
+    let blame = |error| blame_separator(&body[blank.len()..], row_ends.separator(), error);
     let names = reader.header().map_err(|reason| blame(RowError::batch(format!("in the header: {reason}"))))?;
     // Spaces around a name are ignored, unless a column's name has them.
     let is_exact = |name: &str| target.names.find(name).is_some_and(|found| found.likeness == Likeness::Exact);
@@ -35,12 +39,12 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     }
     while !reader.rest.is_empty() {
         // With one column, a blank line is a row with a NULL. With more columns it can't be a row, and is skipped.
-        if columns.len() > 1 && reader.rest[0] <= b',' {
+        if columns.len() > 1 && reader.rest[0] <= reader.separator.max(b' ') {
             if reader.blank_line() {
                 continue;
             }
-            if reader.after_line_of(b",").is_some() {
-                target.notice("some rows have nothing but commas, and were stored as rows of NULL");
+            if reader.after_line_of(&[reader.separator]).is_some() {
+                target.notice("some rows have nothing but separators, and were stored as rows of NULL");
             }
         }
         for (position, &column) in columns.iter().enumerate() {
@@ -62,8 +66,20 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 }
 
 /// Finds where the rows of a CSV text end, as this module reads them, so that a long text can be cut into batches.
+#[derive(Clone, Copy, Default)]
+pub struct CsvRowEnds {
+    place: Place,
+    /// Which of the [`SEPARATORS`] the header has, outside its quotes and before its last name.
+    seen: [bool; 3],
+    /// Those since the last name.
+    trailing: [bool; 3],
+    is_past_header: bool,
+}
+
+const SEPARATORS: [u8; 3] = *b",;\t";
+
 #[derive(Clone, Copy, Default, PartialEq)]
-pub enum CsvRowEnds {
+enum Place {
     /// Only white space has come so far.
     #[default]
     BeforeHeader,
@@ -76,24 +92,57 @@ pub enum CsvRowEnds {
 }
 
 impl CsvRowEnds {
+    /// A semicolon or a tab if the header has that and no other. Otherwise it is the comma.
+    pub fn separator(&self) -> u8 {
+        match self.seen {
+            [false, true, false] => b';',
+            [false, false, true] => b'\t',
+            _ => b',',
+        }
+    }
+
+    pub fn has_several_columns(&self) -> bool {
+        self.seen[0] || self.separator() != b','
+    }
+
+    pub fn is_in_quotes(&self) -> bool {
+        self.place == Place::Quoted
+    }
+
     /// Takes the next bytes, up to the first CR or LF that ends a row, and gives the position of that.
     pub fn find(&mut self, bytes: &[u8]) -> Option<usize> {
-        use CsvRowEnds::*;
+        use Place::*;
+        let separator = self.separator();
         for (position, byte) in bytes.iter().enumerate() {
-            *self = match (*self, byte) {
+            self.place = match (self.place, byte) {
                 (BeforeHeader, _) if byte.is_ascii_whitespace() => BeforeHeader,
-                (BeforeHeader | FieldStart | AfterQuote, b'"') => Quoted,
                 (Quoted, b'"') => AfterQuote,
                 (Quoted, _) => Quoted,
-                (_, b',') => FieldStart,
                 (_, b'\r' | b'\n') => {
-                    *self = FieldStart;
+                    (self.place, self.is_past_header) = (FieldStart, true);
                     return Some(position);
                 }
+                _ if if self.is_past_header { *byte == separator } else { self.note(*byte) } => FieldStart,
+                (BeforeHeader | FieldStart | AfterQuote, b'"') => Quoted,
                 _ => Bare,
             };
         }
         None
+    }
+
+    /// Takes a byte of the header that is outside quotes, and tells whether it may end a name.
+    fn note(&mut self, byte: u8) -> bool {
+        match SEPARATORS.iter().position(|it| *it == byte) {
+            Some(0) => self.seen[0] = true,
+            Some(at) if !self.seen[0] => self.trailing[at] = true,
+            _ => {
+                if byte != b' ' {
+                    self.seen = std::array::from_fn(|at| self.seen[at] || self.trailing[at]);
+                }
+                return false;
+            }
+        }
+        true
     }
 }
 
@@ -123,6 +172,7 @@ impl CsvLineBreaks {
 struct Reader<'a> {
     rest: &'a [u8],
     line_breaks: CsvLineBreaks,
+    separator: u8,
 }
 
 struct Field<'a> {
@@ -153,7 +203,7 @@ impl<'a> Reader<'a> {
     /// Skips the next line if it has nothing but spaces.
     #[inline]
     fn blank_line(&mut self) -> bool {
-        let Some(rest) = self.after_line_of(b" \t") else { return false };
+        let Some(rest) = self.after_line_of(if self.separator == b'\t' { b" " } else { b" \t" }) else { return false };
         self.rest = rest;
         self.line_break();
         true
@@ -166,11 +216,11 @@ impl<'a> Reader<'a> {
         matches!(rest, [] | [b'\r' | b'\n', ..]).then_some(rest)
     }
 
-    /// Reads a field, and the comma or line break that ends it.
+    /// Reads a field, and the separator or line break that ends it.
     #[inline]
     fn field(&mut self) -> Result<Field<'a>, &'static str> {
         let text = if self.rest.starts_with(b"\"") { Some(self.quoted()?) } else { self.bare()?.map(Cow::Borrowed) };
-        if let Some(rest) = self.rest.strip_prefix(b",") {
+        if let Some(rest) = self.rest.strip_prefix(&[self.separator]) {
             self.rest = rest;
             return Ok(Field { text, ends_row: false });
         }
@@ -187,7 +237,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     fn bare(&mut self) -> Result<Option<&'a str>, &'static str> {
-        let end = memchr::memchr3(b',', b'\n', b'\r', self.rest).unwrap_or(self.rest.len());
+        let end = memchr::memchr3(self.separator, b'\n', b'\r', self.rest).unwrap_or(self.rest.len());
         let (bytes, rest) = self.rest.split_at(end);
         self.rest = rest;
         (end > 0).then(|| utf8(bytes)).transpose()

@@ -49,6 +49,8 @@ pub const DECODED_BYTES_MAX: usize = 512 * 1024 * 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Ndjson,
+    /// Objects and arrays of objects, which may span lines.
+    Json,
     Csv,
     Arrow,
     Parquet,
@@ -59,6 +61,7 @@ impl Format {
     pub fn from_content_type(content_type: &str) -> Option<Self> {
         match &*content_type.split(';').next()?.trim().to_ascii_lowercase() {
             "application/x-ndjson" | "application/ndjson" | "application/jsonl" => Some(Self::Ndjson),
+            "application/json" => Some(Self::Json),
             "text/csv" => Some(Self::Csv),
             "application/vnd.apache.arrow.stream" => Some(Self::Arrow),
             "application/vnd.apache.parquet" => Some(Self::Parquet),
@@ -108,6 +111,7 @@ pub fn decode_with_defaults(
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let outcome = match format {
         Format::Ndjson => ndjson::read(text, &mut target),
+        Format::Json => ndjson::read_documents(text, &mut target),
         Format::Csv => csv::read(text, &mut target),
         Format::Parquet => parquet::read(body, &mut target),
         Format::Arrow => ipc::read(body, &mut target),

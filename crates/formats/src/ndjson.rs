@@ -55,21 +55,50 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
             return Err(target.error(0, None, "the text is not UTF-8"));
         }
     };
-    let (mut leads, mut waiting, mut start) = (Vec::new(), Vec::new(), 0);
-    let mut is_eager = true;
-    for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
-        let line = text[start..end].trim_ascii();
-        start = end + 1;
-        if !line.is_empty() {
-            while let Err(error) = read_row(Scanner { rest: line }, is_eager, &mut leads, &mut waiting, target) {
-                if !std::mem::take(&mut is_eager) {
-                    return Err(error);
-                }
-                waiting.clear();
-                target.restart_row();
-            }
-            target.end_row()?;
+    let mut start = 0;
+    let line = |end| text[std::mem::replace(&mut start, end + 1)..end].trim_ascii();
+    let lines = memchr::memchr_iter(b'\n', body).chain([body.len()]).map(line);
+    read_rows(lines.filter(|line| !line.is_empty()).map(Ok), target)
+}
+
+/// Reads objects, and arrays of them, wherever their lines end.
+pub(crate) fn read_documents(body: &[u8], target: &mut Target) -> Result<(), RowError> {
+    let text = simdutf8::basic::from_utf8(body).map_err(|_| RowError::batch("the text is not UTF-8"))?;
+    let (mut rest, mut is_in_array) = (Scanner { rest: text }, false);
+    let mut next = || {
+        if is_in_array && !rest.eat(',') {
+            is_in_array = false;
+            rest.eat(']').then_some(()).ok_or("a row of the array is followed by neither a comma nor its end")?;
         }
+        while !is_in_array && rest.eat('[') {
+            is_in_array = !rest.eat(']');
+        }
+        let mut values = serde_json::Deserializer::from_str(rest.rest).into_iter::<IgnoredAny>();
+        match values.next() {
+            None if !is_in_array => return Ok(None),
+            Some(Ok(_)) => {}
+            _ => return Err("it is not valid JSON"),
+        }
+        let row;
+        (row, rest.rest) = rest.rest.split_at(values.byte_offset());
+        Ok(Some(row.trim_ascii()))
+    };
+    read_rows(std::iter::from_fn(|| next().transpose()), target)
+}
+
+#[inline]
+fn read_rows<'a>(rows: impl Iterator<Item = Result<&'a str, &'static str>>, target: &mut Target) -> Result<(), RowError> {
+    let (mut leads, mut waiting, mut is_eager) = (Vec::new(), Vec::new(), true);
+    for row in rows {
+        let row = row.map_err(|reason| target.error(0, None, reason))?;
+        while let Err(error) = read_row(Scanner { rest: row }, is_eager, &mut leads, &mut waiting, target) {
+            if !std::mem::take(&mut is_eager) {
+                return Err(error);
+            }
+            waiting.clear();
+            target.restart_row();
+        }
+        target.end_row()?;
     }
     Ok(())
 }

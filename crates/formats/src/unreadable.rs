@@ -21,7 +21,7 @@ pub fn check_head(format: Format, head: &[u8]) -> Result<(), RowError> {
         (None, Some(kind)) if kind.matcher_type() == infer::MatcherType::Doc => {
             format!("it is an office document (.{}); save it as CSV", kind.extension())
         }
-        _ if matches!(format, Format::Csv | Format::Ndjson) && head.iter().take(2).any(|byte| *byte == 0) => {
+        _ if matches!(format, Format::Csv | Format::Ndjson | Format::Json) && head.iter().take(2).any(|byte| *byte == 0) => {
             "it has zero bytes, as UTF-16 and UTF-32 do; save it as UTF-8".to_owned()
         }
         _ => return Ok(()),
@@ -29,17 +29,17 @@ pub fn check_head(format: Format, head: &[u8]) -> Result<(), RowError> {
     Err(RowError::batch(reason))
 }
 
-/// Replaces the error about a CSV text's header, if its first line has another separator than the comma. Otherwise
-/// that line may be a title or a row.
-pub(crate) fn blame_separator(text: &[u8], error: RowError) -> RowError {
+/// Replaces the error about a CSV text's header, if its first line has another separator than the one that was `used`.
+/// Otherwise that line may be a title or a row.
+pub(crate) fn blame_separator(text: &[u8], used: u8, error: RowError) -> RowError {
     let mut first_line = text.iter().take_while(|byte| !b"\r\n".contains(byte));
-    let separator = match first_line.find(|byte| b";\t|".contains(byte)) {
+    let separator = match first_line.find(|byte| b";\t|".contains(byte) && **byte != used) {
         Some(b';') => "semicolons",
         Some(b'\t') => "tabs",
         Some(_) => "vertical bars",
         None => return RowError::batch(format!("{error}; the first line must be the header")),
     };
     RowError::batch(format!(
-        "the header has {separator}, but the separator must be a comma; save it with commas, or use COPY with a DELIMITER"
+        "the header has {separator}, but must have only commas, only semicolons or only tabs between its names; save it so, or use COPY with a DELIMITER"
     ))
 }

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use freshet_client::Rows;
+use freshet_client::{Client, Rows};
+use indicatif::{ProgressBar, ProgressFinish};
 
 use crate::{gateways, process::print, table};
 
@@ -44,6 +45,15 @@ impl Remarks {
     }
 }
 
+async fn show_backfills(client: &Client, spinner: &ProgressBar) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        if let Ok(status) = client.status().await {
+            spinner.set_message(status.build.map(|it| it.to_string()).unwrap_or_default());
+        }
+    }
+}
+
 pub async fn run(flags: Flags) -> Result<()> {
     let statements = match (flags.statements, flags.file) {
         (Some(statements), _) => statements,
@@ -53,7 +63,12 @@ pub async fn run(flags: Flags) -> Result<()> {
     let client = flags.gateways.client()?;
     // Statements are sent only once, so find a gateway that answers first.
     client.status().await?;
-    let reply = client.sql_json(&statements, flags.min_epoch).await?;
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let reply = tokio::select! {
+        reply = client.sql_json(&statements, flags.min_epoch) => reply?,
+        never = show_backfills(&client, &spinner), if !spinner.is_hidden() => match never {},
+    };
+    drop(spinner);
     if flags.json {
         return print(reply);
     }

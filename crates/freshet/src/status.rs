@@ -40,6 +40,7 @@ fn describe(status: &Status) -> Result<()> {
     for pool in status.pools.iter().filter(|pool| !pool.waits_for.is_empty()) {
         print(format_args!("the pool {} waits for {}", pool.name, pool.waits_for))?;
     }
+    status.build.iter().try_for_each(print)?;
     if let Some(bottleneck) = &status.bottleneck {
         print(format_args!("bottleneck: {bottleneck}"))?;
     }

@@ -102,7 +102,7 @@ fn csv_as_people_type_it_is_read_or_warned_of() {
         )
         .unwrap()
     };
-    assert!(warning("id,v\n1,a\n,\n").unwrap().contains("nothing but commas"));
+    assert!(warning("id,v\n1,a\n,\n").unwrap().contains("nothing but separators"));
     assert!(warning("id, v\n1, a\n").unwrap().contains("a space after each comma"));
     assert_eq!(warning("id,v\n,a\n1, \n"), None);
 }

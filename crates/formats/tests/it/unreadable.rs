@@ -1,6 +1,6 @@
 use std::io::Write;
 
-use freshet_formats::Format::{Arrow, Csv, Ndjson, Parquet};
+use freshet_formats::Format::{Arrow, Csv, Json, Ndjson, Parquet};
 use freshet_plan::Type;
 
 use crate::read;
@@ -8,10 +8,9 @@ use crate::read;
 #[test]
 fn a_separator_that_is_not_read_is_named() {
     for (body, name) in [
-        ("id;v\r\n1;2,5\r\n", "semicolons"),
-        ("\"id\";\"v\"\n1;2\n", "semicolons"),
+        ("id;v\tw\r\n1;2,5\r\n", "semicolons"),
         ("sep=;\nid;v\n1;2\n", "semicolons"),
-        ("id\tv\n1\t2\n", "tabs"),
+        ("x,id\tv\n1\t2\n", "tabs"),
         ("id|v\n1|2\n", "vertical bars"),
     ] {
         assert!(read(Csv, Type::Text, body).contains(name), "{body}");
@@ -40,5 +39,26 @@ fn an_encoding_or_a_compression_that_is_not_read_is_named() {
             let error = read(format, Type::Text, body);
             assert!(error.contains(name), "{name} as {format:?}: {error}");
         }
+    }
+}
+
+#[test]
+fn a_header_chooses_semicolons_or_tabs() {
+    for body in ["id;v\r\n1;2,5\r\n", "\"a,b\";\"id\";\"v\"\n;1;\"2,5\"\n", "id\tv\n1\t2,5\n", "\t\"id\"\tv\n0\t1\t2,5\n"] {
+        assert_eq!(read(Csv, Type::Text, body), r#"[1,"2,5"]"#, "{body}");
+    }
+    assert_eq!(read(Csv, Type::Text, "v\t\na\tb;c\n"), r#"[null,"a\tb;c"]"#);
+    assert!(read(Csv, Type::Float8, "id;v\n1;2,5\n").contains("2,5"));
+}
+
+#[test]
+fn json_is_an_object_or_an_array_of_them_on_any_lines() {
+    let (one, two) = ("{\n  \"id\": 1\n,\r\n  \"v\": \"]\"\n}", "{\"v\": null, \"id\": 2}");
+    for body in [format!(" [ {one} ,\n{two}]\n"), format!("{one}{two}"), format!("[][{one}] {two}")] {
+        assert_eq!(read(Json, Type::Text, &body), r#"[1,"]"][2,null]"#, "{body}");
+    }
+    assert_eq!(read(Json, Type::Text, "[ ]"), "");
+    for rest in [",]", "", ",", "{}]", ", 7]", ",[{}]]", "],", "]]"] {
+        assert!(read(Json, Type::Text, format!("[{one}{rest}")).contains("row 2"), "{rest}");
     }
 }

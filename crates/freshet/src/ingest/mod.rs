@@ -58,7 +58,7 @@ impl Flags {
 
     fn format_of(&self, file: &files::File) -> Format {
         let extension = Path::new(&file.name).extension().unwrap_or_default().to_string_lossy().to_lowercase();
-        // Reading these as CSV gets them a message about their separator.
+        // As CSV, the last gets a message about its separator.
         let by_extension =
             if matches!(&*extension, "tsv" | "tab" | "psv") { Some(Format::Csv) } else { extension.parse().ok() };
         self.format.or(by_extension).unwrap_or(Format::Ndjson)

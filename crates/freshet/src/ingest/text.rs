@@ -61,7 +61,7 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
                 cutter.input.consume(BYTE_ORDER_MARK.len());
             }
             cutter.header = cutter.next_row().await?;
-            ensure!(cutter.row_ends != CsvRowEnds::Quoted, "in the header: the quote is never closed");
+            ensure!(!cutter.row_ends.is_in_quotes(), "in the header: the quote is never closed");
         }
         Ok(cutter)
     }
@@ -127,7 +127,7 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
             };
             self.partial.extend_from_slice(&bytes[..end]);
             // A blank line is no row if there are several columns.
-            let is_row = !self.partial.is_empty() || !self.header.contains(&b',');
+            let is_row = !self.partial.is_empty() || self.header.is_empty() || !self.row_ends.has_several_columns();
             self.unchecked = is_row.then_some(bytes[end]);
             self.partial.push(b'\n');
             self.follows_return = bytes[end] == b'\r';
@@ -172,6 +172,7 @@ mod tests {
             assert_eq!(cut("v\r\n1\r\n\r\n2", step).await.unwrap(), ["v\n", "1\n", "\n", "2"]);
             assert_eq!(cut("id,in \"\n1,5\n", step).await.unwrap(), ["id,in \"\n", "1,5\n"]);
             assert_eq!(cut("\u{feff}\n\"a\rb\"\n1\n", step).await.unwrap(), ["\n\"a\rb\"\n", "1\n"]);
+            assert_eq!(cut("a;b\n1;\"x\ny\"\n2,\"z;\n", step).await.unwrap(), ["a;b\n", "1;\"x\ny\"\n", "2,\"z;\n"]);
             assert!(cut("id,\"v\n1,5\n", step).await.is_err());
         }
     }

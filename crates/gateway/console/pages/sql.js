@@ -3,7 +3,7 @@
 import { Refusal, json, runSql } from "../lib/api.js";
 import { cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
-import { duration, grouped } from "../lib/format.js";
+import { duration, grouped, percent } from "../lib/format.js";
 import { howMany, table } from "../parts/table.js";
 import { viewLink } from "./views.js";
 
@@ -39,7 +39,7 @@ function editorPage() {
     const body = editor.value.slice(editor.selectionStart, editor.selectionEnd).trim() || editor.value;
     const [began, before] = [performance.now(), cluster.catalog];
     button.disabled = true;
-    patch(result, h("p.card.faint", "Running…"));
+    draw();
     try {
       const [reply, ms] = [await runSql(body), performance.now() - began];
       patch(result, answer(reply, body, ms, await createdView(body, before)));
@@ -52,6 +52,8 @@ function editorPage() {
   }
 
   function draw() {
+    const build = cluster.status?.build;
+    if (button.disabled) patch(result, h("p.card.faint", build ? `Running… A backfill is at ${percent(build.progress)}.` : "Running…"));
     if (listed === cluster.catalog) return;
     listed = cluster.catalog;
     const column = ({ name, type }) => h("tr", h("td", name), h("td.number.faint", type));

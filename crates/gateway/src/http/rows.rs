@@ -158,6 +158,6 @@ fn format(headers: &HeaderMap) -> Result<Format> {
     let given = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     Format::from_content_type(given).ok_or_else(|| {
         Error::new(Kind::UnknownFormat, "unknown_format", format!("rows can't be sent as \"{given}\""))
-            .hint("Set Content-Type to application/x-ndjson, text/csv, application/vnd.apache.arrow.stream or application/vnd.apache.parquet.")
+            .hint("Set Content-Type to application/x-ndjson, application/json, text/csv, application/vnd.apache.arrow.stream or application/vnd.apache.parquet.")
     })
 }
