@@ -32,7 +32,7 @@ pub use distinct::Distinct;
 pub use field::Field;
 pub use hash::{key_hash, vnode_of, vnode_of_hash};
 pub use partitioner::{Partitioner, Spread, key_entropy};
-pub use slice::{decode_slice, encode_slice, encode_uncompressed_slice};
+pub use slice::{decode_columns, decode_slice, encode_slice, encode_uncompressed_slice};
 pub use values::{array_of, data_type, value_at};
 pub use version_column::VersionColumn;
 

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use freshet_protocol::gateway::Retained;
-use freshet_protocol::work::{Input, Page};
+use freshet_protocol::work::{Input, Page, Slice};
 use freshet_protocol::{Epoch, Extent, TableId, Timestamp};
 use freshet_store::StoreError;
 
@@ -14,8 +14,11 @@ use crate::Uplink;
 /// One read ends with the slice that takes it past this size.
 const READ_BYTES_MAX: u64 = 4 << 20;
 
-/// Encoded slices, each with the watermark behind which its rows are late.
-type Slices = Vec<(Bytes, Option<Timestamp>)>;
+/// Encoded slices, each with what the log says of it.
+type Slices = Vec<(Bytes, Input)>;
+
+/// Tells the slices that need not be read.
+type Skips<'a> = &'a (dyn Fn(&Slice) -> bool + Sync);
 
 /// A cursor over one table's slices.
 #[derive(Clone)]
@@ -80,12 +83,12 @@ impl RetainedSlices {
         self.inputs = inputs.filter(is_due).collect();
     }
 
-    /// The next slices, or `None` after the last.
+    /// The next slices, of which there may be none, or `None` after the last.
     ///
     /// An object is missing if it has passed the retention, and has been deleted, since the cursor was made.
-    pub async fn next(&mut self) -> Result<Option<Slices>, StoreError> {
+    pub async fn next(&mut self, skips: Skips<'_>) -> Result<Option<Slices>, StoreError> {
         loop {
-            match self.read().await {
+            match self.read(skips).await {
                 Err(StoreError::Missing(_)) if self.follow_merges().await => {}
                 outcome => return outcome,
             }
@@ -102,9 +105,9 @@ impl RetainedSlices {
         moved.map(|now| self.locate(now)).is_some()
     }
 
-    async fn read(&mut self) -> Result<Option<Slices>, StoreError> {
+    async fn read(&mut self, skips: Skips<'_>) -> Result<Option<Slices>, StoreError> {
         let store = self.uplink.store.clone();
-        while self.inputs.is_empty() {
+        if self.inputs.is_empty() {
             let Some(page) = self.unlisted_pages.checked_sub(1) else { return Ok(None) };
             self.list(store.read_value(self.pages[page]).await?);
             self.unlisted_pages = page;
@@ -113,16 +116,18 @@ impl RetainedSlices {
         while let Some((epoch, input)) =
             self.inputs.pop_if(|_| inputs.len() < self.slices_max && bytes < READ_BYTES_MAX)
         {
-            bytes += u64::from(input.slice.bytes);
             read_from = (epoch, input.position);
-            inputs.push(input);
+            if !skips(&input.slice) {
+                bytes += u64::from(input.slice.bytes);
+                inputs.push(input);
+            }
         }
         let blocks = store.read(&Vec::from_iter(inputs.iter().map(|input| input.slice.extent))).await?;
         let mut slices = Vec::new();
         for (input, block) in inputs.iter().zip(&blocks) {
-            slices.extend(store.pieces(&input.slice, block)?.into_iter().map(|piece| (piece, input.watermark)));
+            slices.extend(store.pieces(&input.slice, block)?.into_iter().map(|piece| (piece, *input)));
         }
-        (self.read_from, self.slices_max) = (read_from, 2 * inputs.len());
+        (self.read_from, self.slices_max) = (read_from, self.slices_max.max(2 * inputs.len()));
         Ok(Some(slices))
     }
 }

@@ -46,7 +46,7 @@ impl<'a> Gathered<'a> {
         (inputs, routes): (&'a [Input], &'a [Route]),
         at: Sealed,
     ) -> Self {
-        let kept = inputs.iter().filter(|input| input.keeper == Keeper::Workers).map(|input| input.source);
+        let kept = inputs.iter().map(|input| input.source);
         let mut links = links(plan, &Vec::from_iter(kept.filter(|source| reads_once(plan, *source))));
         // The transaction's own rows have further values, and the workers know nothing of the columns that it has added.
         let is_stored = |(source, column): (_, usize)| column < version.catalog.describe(From::from(source)).1.len();
@@ -113,10 +113,7 @@ impl<'a> Gathered<'a> {
     }
 
     fn unread(&self) -> impl Iterator<Item = (usize, &'a Input)> {
-        self.inputs
-            .iter()
-            .enumerate()
-            .filter(|(at, input)| input.keeper == Keeper::Workers && self.pages[*at].is_none())
+        self.inputs.iter().enumerate().filter(|(at, _)| self.pages[*at].is_none())
     }
 
     /// An unread input that passes the test and is worth looking up, and its lookup.
@@ -134,11 +131,12 @@ impl<'a> Gathered<'a> {
 
     /// If it must be scanned, it is one with a condition, since that may leave few enough rows to look the others up.
     fn next_to_read(&self) -> Result<Option<usize>, Error> {
-        if let Some((position, _)) = self.next_lookup(|input| input.row_filter.is_some())? {
+        let is_kept = |input: &Input| input.keeper == Keeper::Workers;
+        if let Some((position, _)) = self.next_lookup(|input| input.row_filter.is_some() && is_kept(input))? {
             return Ok(Some(position));
         }
         let conditions = |input: &Input| common_lookup(self.plan, input.source, &input.visible).conditions.len();
-        Ok(self.unread().max_by_key(|(_, input)| conditions(input)).map(|(position, _)| position))
+        Ok(self.unread().filter(|(_, input)| is_kept(input)).max_by_key(|(_, input)| conditions(input)).map(|(position, _)| position))
     }
 
     /// What an input's rows must pass to matter, as far as is known by now.

@@ -21,6 +21,7 @@ mod point;
 mod policy_indexes;
 mod pools;
 mod put_off;
+mod ranges;
 mod reader;
 mod replaced;
 mod replan;
@@ -86,6 +87,7 @@ pub(crate) struct Limits {
     templates: point::Templates,
     stamps: now::Stamps,
     counters: identity::Counters,
+    ranges: Arc<std::sync::Mutex<ranges::Ranges>>,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
     /// For changing the plans of running views.
@@ -105,6 +107,7 @@ impl Limits {
             templates: point::Templates::default(),
             stamps: now::Stamps::default(),
             counters: identity::Counters::default(),
+            ranges: Default::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
             build_queues: Default::default(),

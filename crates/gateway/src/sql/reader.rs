@@ -3,6 +3,7 @@
 //! A [`Reader`] only waits, and gives pages of bytes. A [`Decoder`] turns them into rows on a statement's thread.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::array::new_null_array;
 use bytes::Bytes;
@@ -10,11 +11,13 @@ use freshet_dataflow::without_late_rows;
 use freshet_delivery::{Continuation, CutShort, Route};
 use freshet_plan::Type;
 use freshet_protocol::results::Source;
+use freshet_protocol::work::{self, Slice};
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::lookup::Sieve;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, data_type, decode_slice};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, data_type, decode_columns};
 use freshet_uplink::{Contents, RetainedSlices};
 
+use super::ranges::RangeFilter;
 use super::select::{Input, Stop, patiently};
 use super::snapshot::{Moment, out_of_date};
 use crate::{Error, Gateway, Result};
@@ -40,18 +43,19 @@ pub(super) enum Reader {
     Store {
         cursors: Vec<RetainedSlices>,
         is_snapshot: bool,
+        ranges: Option<Arc<RangeFilter>>,
     },
 }
 
 pub(super) struct Page {
     pub bytes: Bytes,
-    /// The one that a slice was judged by when it came.
-    pub watermark: Option<Timestamp>,
+    /// If it is from the store, the slice that it is, and the watermark which that was judged by when it came.
+    pub stored: Option<(Slice, Option<Timestamp>)>,
 }
 
 impl From<Bytes> for Page {
     fn from(bytes: Bytes) -> Page {
-        Page { bytes, watermark: None }
+        Page { bytes, stored: None }
     }
 }
 
@@ -78,7 +82,7 @@ impl Reader {
             }
             cursors.push(newer);
         }
-        Ok(Reader::Store { cursors, is_snapshot: listed.is_some() })
+        Ok(Reader::Store { cursors, is_snapshot: listed.is_some(), ranges: input.ranges.clone() })
     }
 
     /// See [`Contents::note_claimed`].
@@ -102,7 +106,7 @@ impl Reader {
                 let pages = patiently("the workers", rest.next()).await?.map_err(|CutShort| Stop::TooOld)?;
                 pages.map(|pages| pages.into_iter().map(Page::from).collect())
             }
-            Reader::Store { cursors, is_snapshot } => loop {
+            Reader::Store { cursors, is_snapshot, ranges } => loop {
                 let Some(cursor) = cursors.last_mut() else { break None };
                 let unreadable = |error| {
                     if *is_snapshot {
@@ -112,8 +116,10 @@ impl Reader {
                         "rows passed their table's retention while they were read, or else {error}"
                     ))
                 };
-                if let Some(slices) = patiently("the store", cursor.next()).await?.map_err(unreadable)? {
-                    break Some(slices.into_iter().map(|(bytes, watermark)| Page { bytes, watermark }).collect());
+                let skips = |slice: &Slice| ranges.as_ref().is_some_and(|it| it.skips(slice));
+                if let Some(slices) = patiently("the store", cursor.next(&skips)).await?.map_err(unreadable)? {
+                    let page = |(bytes, it): (_, work::Input)| Page { bytes, stored: Some((it.slice, it.watermark)) };
+                    break Some(slices.into_iter().map(page).collect());
                 }
                 cursors.pop();
             },
@@ -121,48 +127,42 @@ impl Reader {
     }
 }
 
-pub(super) enum Decoder {
-    Rows(Codec),
-    /// The codec is that of the sieve's columns. The others become NULL.
-    Sieved(Codec, Sieve),
-    Slices {
-        types: Vec<Type>,
-        watermark_column: Option<usize>,
-    },
+pub(super) struct Decoder {
+    types: Vec<Type>,
+    /// For the workers' pages. With a sieve it is that of the sieve's columns, and the others become NULL.
+    codec: Codec,
+    sieve: Option<Sieve>,
+    keeper: Keeper,
+    ranges: Option<Arc<RangeFilter>>,
 }
 
 impl Decoder {
     pub fn new(input: &Input) -> Decoder {
-        match input.keeper {
-            Keeper::Workers if let Some(sieve) = &input.sieve => {
-                let types = Vec::from_iter(sieve.columns.iter().map(|column| sieve.types[*column]));
-                Decoder::Sieved(Codec::rows(&types), sieve.clone())
-            }
-            Keeper::Workers => Decoder::Rows(Codec::rows(&input.types)),
-            Keeper::Store { watermark_column } => Decoder::Slices { types: input.types.clone(), watermark_column },
-        }
+        let Input { types, sieve, keeper, ranges, .. } = input;
+        let sent = sieve.as_ref().map(|sieve| Vec::from_iter(sieve.columns.iter().map(|column| types[*column])));
+        let codec = Codec::rows(sent.as_ref().unwrap_or(types));
+        Decoder { types: types.clone(), codec, sieve: sieve.clone(), keeper: *keeper, ranges: ranges.clone() }
     }
 
     pub fn decode(&self, pages: &[Page], mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
-        match self {
-            Decoder::Rows(codec) | Decoder::Sieved(codec, _) => {
-                let mut changes = pages.iter().flat_map(|page| Changes::read(&page.bytes)).peekable();
-                while changes.peek().is_some() {
-                    let batch = codec.batch(changes.by_ref().take(BATCH_ROWS_MAX));
-                    take(if let Decoder::Sieved(_, sieve) = self { widen(batch, sieve) } else { batch })?;
-                }
-            }
-            Decoder::Slices { types, watermark_column } => {
-                for Page { bytes, watermark } in pages {
-                    let columns = decode_slice(bytes.clone(), types).map_err(Error::internal)?;
-                    let len = columns[0].len();
-                    for rows in Batch::inserts(columns, len).chunks() {
-                        take(match watermark_column.zip(*watermark) {
-                            Some((column, watermark)) => without_late_rows(&rows, column, watermark),
-                            None => rows,
-                        })?;
-                    }
-                }
+        let of_workers = pages.iter().filter(|page| page.stored.is_none());
+        let mut changes = of_workers.flat_map(|page| Changes::read(&page.bytes)).peekable();
+        while changes.peek().is_some() {
+            take(self.sieve.iter().fold(self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)), widen))?;
+        }
+        let Keeper::Store { watermark_column } = self.keeper else { return Ok(()) };
+        let is_tested = |at| self.ranges.iter().flat_map(|it| &it.conditions).any(|it| it.column == at);
+        let is_read = |at| self.sieve.as_ref().is_none_or(|sieve| sieve.columns.binary_search(&at).is_ok());
+        let is_wanted = |at| is_read(at) || is_tested(at) || watermark_column == Some(at);
+        for (bytes, (slice, watermark)) in pages.iter().filter_map(|page| Some((&page.bytes, page.stored?))) {
+            let columns = decode_columns(bytes.clone(), &self.types, is_wanted).map_err(Error::internal)?;
+            self.ranges.iter().for_each(|ranges| ranges.note(&slice, &self.types, &columns));
+            let len = columns[0].len();
+            for rows in Batch::inserts(columns, len).chunks() {
+                take(match watermark_column.zip(watermark) {
+                    Some((column, watermark)) => without_late_rows(&rows, column, watermark),
+                    None => rows,
+                })?;
             }
         }
         Ok(())

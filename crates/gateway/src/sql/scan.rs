@@ -148,7 +148,7 @@ impl Scan {
     }
 
     async fn own_rows(&mut self) -> Result<Option<Vec<Batch>>, Stop> {
-        self.reader = Reader::Store { cursors: Vec::new(), is_snapshot: false };
+        self.reader = Reader::Store { cursors: Vec::new(), is_snapshot: false, ranges: None };
         if !std::mem::take(&mut self.has_own_rows) {
             return Ok(None);
         }

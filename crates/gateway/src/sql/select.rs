@@ -31,6 +31,7 @@ use super::buffer::Overlays;
 use super::fair::Permit;
 use super::gather::Gathered;
 use super::order::sort;
+use super::ranges::RangeFilter;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::rows::announce_copies;
 use super::scan::Scan;
@@ -65,8 +66,10 @@ pub(super) struct Input {
     pub lookup: Option<Lookup>,
     /// Lookups that together find all rows that matter, if the query only wants their least or greatest values.
     pub extremes: Option<Vec<Lookup>>,
-    /// What the workers are to send in a scan. The rows of a relation with a policy or with uncommitted writes come whole.
+    /// What a scan needs of it. The rows of a relation with a policy or with uncommitted writes come whole.
     pub sieve: Option<Sieve>,
+    /// For an append-only table that has a sieve.
+    pub ranges: Option<Arc<RangeFilter>>,
 }
 
 pub(super) enum Stop {
@@ -254,6 +257,7 @@ impl Running {
                 lookup,
                 extremes: None,
                 sieve: None,
+                ranges: None,
             }
         };
         sources.iter().map(input).collect()
@@ -269,15 +273,21 @@ impl Running {
         let is_sieved = |it: &Input| {
             let is_once = inputs.iter().filter(|other| other.source == it.source).count() == 1;
             let is_plain = it.row_filter.is_none() && !overlays.contains_key(&it.source);
-            it.keeper == Keeper::Workers && it.sieve.is_none() && is_plain && is_once
+            it.sieve.is_none() && is_plain && is_once
         };
         let sieved = Vec::from_iter((0..inputs.len()).filter(|at| is_sieved(&inputs[*at])));
         let (is_light, select) = (sieved.is_empty() || is_light_plan(&select.plan), select.clone());
         let (version, is_only) = (version.clone(), sources(&select.plan).len() == 1);
+        let ranges = self.gateway().sql.ranges.clone();
         let add = move || {
             for at in sieved {
                 let source = inputs[at].source;
-                inputs[at].sieve = Some(sieve(&select.plan, &inputs[at]));
+                let sieve = sieve(&select.plan, &inputs[at]);
+                if let (Source::Table(table), Keeper::Store { .. }) = (source, inputs[at].keeper) {
+                    let conditions = sieve.lookup.conditions.clone();
+                    inputs[at].ranges = Some(RangeFilter { ranges: ranges.clone(), table, conditions }.into());
+                }
+                inputs[at].sieve = Some(sieve);
                 if is_only && version.has_ordered_index(source) {
                     let is_in_order = |it: &Lookup| version.can_look_up_in_order(source, it, &Visible::default());
                     let extremes = lookups_of_extremes(&select.plan, source, version.catalog.describe(source.into()).1);
@@ -365,7 +375,7 @@ impl Running {
         found.transpose().map_err(|unread| Stop::of(unread, self.grant().hides_error_values(&version.catalog, source)))
     }
 
-    /// `read` has the rows of the inputs that the workers keep, by their positions.
+    /// `read` has the rows of the inputs that the workers keep or that an index has found, by their positions.
     async fn run_whole(
         &self,
         (select, overlays): (Arc<Select>, Overlays),
@@ -375,7 +385,7 @@ impl Running {
         at: Sealed,
     ) -> Result<Rows, Stop> {
         let mut retained = Vec::new();
-        for (position, input) in inputs.iter().enumerate().filter(|(_, input)| input.keeper != Keeper::Workers) {
+        for (position, input) in inputs.iter().enumerate().filter(|(at, _)| read.iter().all(|it| it.0 != *at)) {
             retained.push((position, Reader::open(self.gateway(), input, &routes[position], at.epoch).await?));
         }
         read.sort_by_key(|(_, pages)| size_of_pages(pages));

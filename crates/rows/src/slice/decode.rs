@@ -1,5 +1,7 @@
 //! Decodes a slice. The input is not trusted, and no allocation is larger than a fixed multiple of its size.
 
+use std::collections::HashMap;
+
 use arrow::array::{ArrayData, ArrayRef, make_array, new_null_array};
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::ArrowNativeType;
@@ -15,18 +17,26 @@ const EXPANSION_MAX: usize = 256;
 /// Decodes a slice's columns, given its table's types. Columns that were added to the table after the slice was written
 /// are NULL.
 pub fn decode_slice(bytes: Bytes, types: &[Type]) -> Result<Vec<ArrayRef>, Malformed> {
+    decode_columns(bytes, types, |_| true)
+}
+
+/// As [`decode_slice`], but a column that is not wanted may be NULL too.
+pub fn decode_columns(bytes: Bytes, types: &[Type], is_wanted: impl Fn(usize) -> bool) -> Result<Vec<ArrayRef>, Malformed> {
     let damaged = || Malformed("a slice is damaged, or not of its table".into());
     let mut rest = &bytes[..];
     let rows = varint::take(&mut rest).and_then(|rows| u32::try_from(rows).ok()).ok_or_else(damaged)?;
     let mut reader = Reader { rest, rows: rows as usize };
     // The first column is always decoded. That checks the claimed number of rows against the slice's size, before any
     // column of NULLs is allocated.
+    let mut nulls = HashMap::new();
     let column = |(position, ty): (usize, &Type)| {
-        if position > 0 && reader.rest.is_empty() {
-            Some(new_null_array(&data_type(*ty), reader.rows))
-        } else {
-            reader.column(*ty)
+        if position == 0 || !reader.rest.is_empty() && is_wanted(position) {
+            return reader.column(*ty);
         }
+        if !reader.rest.is_empty() {
+            reader.skip(*ty)?;
+        }
+        Some(nulls.entry(*ty).or_insert_with(|| new_null_array(&data_type(*ty), reader.rows)).clone())
     };
     let columns = types.iter().enumerate().map(column).collect::<Option<_>>();
     columns.filter(|_| reader.rest.is_empty()).ok_or_else(damaged)
@@ -58,6 +68,30 @@ impl Reader<'_> {
         };
         let data = ArrayData::builder(data_type(ty)).len(self.rows).null_bit_buffer(validity).buffers(buffers);
         data.build().ok().map(make_array)
+    }
+
+    /// Passes over what [`Reader::column`] would read.
+    fn skip(&mut self, ty: Type) -> Option<()> {
+        varint::take_bytes(&mut self.rest)?;
+        match ty {
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
+                self.skip_narrowed()
+            }
+            Type::Numeric { .. } if self.byte()? == COMPACT => self.skip_narrowed(),
+            Type::Text if self.byte()? == COMPACT => {
+                (0..self.byte()?).try_for_each(|_| varint::take_bytes(&mut self.rest).map(drop))?;
+                self.rest.split_off(..self.rows).map(drop)
+            }
+            Type::Text | held_as_bytes!() => self.skip_narrowed().and(varint::take_bytes(&mut self.rest).map(drop)),
+            Type::Bool | Type::Float4 | Type::Float8 | Type::Numeric { .. } | Type::Uuid | Type::Interval => {
+                varint::take_bytes(&mut self.rest).map(drop)
+            }
+        }
+    }
+
+    fn skip_narrowed(&mut self) -> Option<()> {
+        let (_least, width) = (varint::take_signed(&mut self.rest)?, self.byte()?);
+        self.rest.split_off(..self.rows * usize::from(width)).map(drop)
     }
 
     fn byte(&mut self) -> Option<u8> {

@@ -12,7 +12,7 @@
 mod decode;
 mod encode;
 
-pub use decode::decode_slice;
+pub use decode::{decode_columns, decode_slice};
 pub use encode::{encode_slice, encode_uncompressed_slice};
 
 /// The first byte of a text or numeric column's values says which encoding follows. `COMPACT` is a dictionary for text,

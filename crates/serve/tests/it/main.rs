@@ -36,5 +36,6 @@ mod sessions;
 mod sql;
 mod subscribe;
 mod time_zones;
+mod trails;
 mod unique_keys;
 mod writes;

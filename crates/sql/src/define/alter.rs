@@ -253,6 +253,10 @@ impl Definer<'_> {
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",
         )?;
+        let is_its_index = |view: &freshet_plan::View| view.index.is_some() && view.reads == [Relation::Table(id)];
+        if table.retention.is_some() && self.catalog.views.values().any(is_its_index) {
+            return Err(super::index::outlives_retention());
+        }
         let has_same_version = table.version_column == self.catalog.tables[&id].version_column;
         crate::error::refuse(!has_same_version, "giving a table a version_column after CREATE TABLE")?;
         super::version_column::check(&table)?;

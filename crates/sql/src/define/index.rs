@@ -38,7 +38,8 @@ impl Definer<'_> {
         let missing = || Condition::UNDEFINED_TABLE.error(format!("relation \"{on}\" does not exist"));
         let relation = *self.names.get(on).ok_or_else(missing)?;
         let (op, columns, pools) = match relation {
-            Relation::Table(id) if self.catalog.tables[&id].key.is_some() => {
+            Relation::Table(id) if self.catalog.tables[&id].retention.is_some() => return Err(outlives_retention()),
+            Relation::Table(id) => {
                 (Op::Table(id), self.catalog.tables[&id].columns.clone(), Vec::new())
             }
             Relation::View(id)
@@ -47,7 +48,7 @@ impl Definer<'_> {
                 (Op::View(id), columns.clone(), view.pools.clone())
             }
             _ => {
-                let message = format!("\"{on}\" is neither a materialized view nor a keyed table");
+                let message = format!("\"{on}\" is neither a materialized view nor a table");
                 return Err(Condition::WRONG_OBJECT_TYPE.error(message).hint("Index a materialized view of it."));
             }
         };
@@ -87,4 +88,10 @@ impl Definer<'_> {
         let mut names = labels.map(|label| qualified_name(schema, &derived_name(on, &columns.join("_"), &label)));
         names.find(|name| self.claim(name).is_ok()).expect("there are more numbers than names")
     }
+}
+
+/// An index would keep the rows that its table no longer has.
+pub(super) fn outlives_retention() -> Error {
+    Error::unsupported("an index on a table with a retention")
+        .hint("A query skips the batches that are outside its range of time. Or index a materialized view of the table.")
 }
