@@ -38,7 +38,7 @@ pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live, named_relation, unqualified_relation};
 pub use optimize::noting_passes;
-pub use row_write::RowWrite;
+pub use row_write::{RowWrite, RunKind};
 pub use settings::{Assignment, Control, Settings, zone_name};
 pub use show_create::enum_type;
 pub use syntax::event_time::quote_asof;

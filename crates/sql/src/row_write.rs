@@ -10,7 +10,7 @@ use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, Timestamp};
 use freshet_scalar::{self as scalar, fold};
 
-use crate::bind::{Binder, Parameters};
+use crate::bind::{Binder, Insertion, Parameters};
 use crate::limits::on_large_stack;
 use crate::rel::exprs::{and, args, as_literal, equalities, size};
 use crate::rel::{Context, Rel};
@@ -21,13 +21,24 @@ use crate::{Environment, Parameter, Statement};
 const EXPR_NODES_MAX: usize = 500;
 const NODES_MAX: usize = 250_000;
 
-/// An `INSERT .. ON CONFLICT` of one row, or an `UPDATE` or a `DELETE` whose condition gives the whole key.
-pub struct RowWrite {
+/// What all writes of one run have in common.
+#[derive(Clone, PartialEq)]
+pub struct RunKind {
     pub table: TableId,
     pub operation: Operation,
+    /// Whether they depend on the rows of their keys, as all but a plain `INSERT` do.
+    pub reads_rows: bool,
+    /// As [`crate::Write::numbered`].
+    pub numbered: Vec<usize>,
+}
+
+/// An `INSERT` of one row, or an `UPDATE` or a `DELETE` whose condition gives the whole key.
+pub struct RowWrite {
+    pub kind: RunKind,
+    /// It is empty unless it reads the key's row.
     pub key: Vec<Value>,
     /// Whether it also applies if the key has no row, whose columns are then NULL.
-    is_upsert: bool,
+    is_insert: bool,
     /// These read the table's columns, and `now()` as one more.
     condition: Expr,
     pub row: Vec<Expr>,
@@ -41,7 +52,7 @@ impl RowWrite {
             old => Expr::literal(old.map_or(Value::Null, |row| row[at].clone()), ty),
         };
         let value = |expr: &Expr| value_of(&fold(expr.substitute(&input)));
-        if old.is_none() && !self.is_upsert || value(&self.condition)? != Value::Bool(true) {
+        if old.is_none() && !self.is_insert || value(&self.condition)? != Value::Bool(true) {
             return Ok(None);
         }
         self.row.iter().map(value).collect::<scalar::Result<_>>().map(Some)
@@ -53,7 +64,7 @@ fn value_of(constant: &Expr) -> scalar::Result<Value> {
 }
 
 impl Environment<'_> {
-    /// Binds the first statements, for as long as they are such writes, and do the same operation on the same table.
+    /// Binds the first statements, for as long as they are such writes, all of one kind.
     pub fn bind_row_writes(&self, catalog: &Catalog, statements: &[(Statement, Vec<Parameter>)]) -> Vec<RowWrite> {
         let zone = self.settings.borrow().time_zone();
         let bind_all = || {
@@ -65,8 +76,7 @@ impl Environment<'_> {
                         return writes;
                     };
                     nodes += write.row.iter().chain([&write.condition]).map(size).sum::<usize>();
-                    let differs = |it: &RowWrite| (it.table, it.operation) != (write.table, write.operation);
-                    if nodes > NODES_MAX || writes.first().is_some_and(differs) {
+                    if nodes > NODES_MAX || writes.first().is_some_and(|first| first.kind != write.kind) {
                         return writes;
                     }
                     writes.push(write);
@@ -90,36 +100,41 @@ impl Environment<'_> {
         binder.search_path = self.settings.borrow().search_path();
         let bind = |binder: &mut Binder| {
             Ok(match syntax {
-                Syntax::Insert(insert) if insert.on.is_some() => {
-                    let (batch, insertion) = binder.insert(insert)?;
-                    insertion.numbered.is_empty().then_some((batch, Operation::Insert))
-                }
-                Syntax::Update(update) => Some((binder.update(update)?, Operation::Insert)),
-                Syntax::Delete(delete) => Some((binder.delete(delete)?, Operation::Delete)),
+                Syntax::Insert(insert) => Some((binder.insert(insert)?, Operation::Insert)),
+                Syntax::Update(update) => Some(((binder.update(update)?, Insertion::default()), Operation::Insert)),
+                Syntax::Delete(delete) => Some(((binder.delete(delete)?, Insertion::default()), Operation::Delete)),
                 _ => None,
             })
         };
-        let ((id, rel, row), operation) = binder.with_settled_parameters(statement.sql(), syntax, bind).ok()??;
+        let (((id, rel, row), insertion), operation) = binder.with_settled_parameters(statement.sql(), syntax, bind).ok()??;
         let is_unusual = binder.settings_changed > 0 || context.asks_for_types.get() || self.reads_statement_time.get();
         // A plain view leaves no trace in `rel`.
         let names_others = binder.into_reads().iter().any(|it| *it != freshet_plan::Relation::Table(id));
-        if is_unusual || names_others || statement.has_returning() {
+        let Insertion { omitted, random, stamped, partly_stamped, numbered, .. } = insertion;
+        let needs_checks = [omitted, random, stamped, partly_stamped].iter().any(|columns| !columns.is_empty());
+        if is_unusual || names_others || needs_checks || statement.has_returning() {
             return None;
         }
         let (table, values, conditions) = (&catalog.tables[&id], BTreeMap::new(), Vec::new());
         let mut flat = Flat { id, table, now: self.now, values, conditions, has_table: false, upsert_on: None };
         flat.add(&rel)?;
-        let by = flat.upsert_on.as_ref().unwrap_or(&flat.conditions);
-        let key = table.key.as_ref()?.iter().map(|at| by.iter().find_map(|it| key_value(it, *at, table)));
-        Some(RowWrite {
-            table: id,
-            operation,
-            key: key.collect::<Option<_>>()?,
-            is_upsert: flat.upsert_on.is_some(),
-            row: row.iter().map(|it| flat.inline(it)).collect::<Option<_>>()?,
-            condition: fold(and(flat.conditions)),
-        })
-        .filter(|_| matches!(syntax, Syntax::Insert(_)) == flat.upsert_on.is_some())
+        let row: Vec<Expr> = row.iter().map(|it| flat.inline(it)).collect::<Option<_>>()?;
+        let (is_insert, reads_rows) = (matches!(syntax, Syntax::Insert(_)), flat.has_table);
+        let key_columns = || table.key.iter().flatten().copied();
+        let key = match (syntax, &flat.upsert_on) {
+            (Syntax::Insert(insert), None) => {
+                // A key from `now()` has rules of its own.
+                let is_plain = insert.on.is_none() && !reads_rows && key_columns().all(|at| row[at].columns().is_empty());
+                is_plain.then(Vec::new)?
+            }
+            (Syntax::Insert(insert), Some(on)) if insert.on.is_some() && numbered.is_empty() => {
+                key_columns().map(|at| key_value(on, at, table)).collect::<Option<_>>()?
+            }
+            (_, None) => key_columns().map(|at| key_value(&flat.conditions, at, table)).collect::<Option<_>>()?,
+            (_, Some(_)) => return None,
+        };
+        let kind = RunKind { table: id, operation, reads_rows, numbered };
+        Some(RowWrite { kind, key, is_insert, row, condition: fold(and(flat.conditions)) })
     }
 }
 
@@ -189,8 +204,8 @@ impl Flat<'_> {
     }
 }
 
-/// The only value of a column for which this condition can be true.
-fn key_value(condition: &Expr, at: usize, table: &Table) -> Option<Value> {
+/// The only value of a column for which these conditions can be true.
+fn key_value(conditions: &[Expr], at: usize, table: &Table) -> Option<Value> {
     let ty = table.columns[at].ty;
     let is_column = |side: &Expr| match freshet_rows::lookup::column_of(side) {
         Some(column) => {
@@ -198,6 +213,6 @@ fn key_value(condition: &Expr, at: usize, table: &Table) -> Option<Value> {
         }
         None => false,
     };
-    let equality = equalities(condition).find(|it| is_column(it.left) && as_literal(it.right).is_some())?;
+    let equality = conditions.iter().flat_map(equalities).find(|it| is_column(it.left) && as_literal(it.right).is_some())?;
     value_of(&scalar::assign(equality.right.clone(), ty).ok()?).ok().filter(|value| *value != Value::Null)
 }

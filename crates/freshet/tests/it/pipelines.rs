@@ -10,10 +10,10 @@ use crate::support::cluster;
 
 const TABLES: &str = "CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n <> 77), s VARCHAR(12) DEFAULT 'd', c CHAR(3),
         twice BIGINT GENERATED ALWAYS AS (n * 2) STORED, at TIMESTAMPTZ);
-    CREATE TABLE u (a SMALLINT, b TEXT, n INT NOT NULL, PRIMARY KEY (a, b))";
+    CREATE TABLE u (a SMALLINT, b TEXT, n INT NOT NULL, PRIMARY KEY (a, b)); CREATE TABLE e (n INT CHECK (n <> 777), s TEXT DEFAULT 'd')";
 
 /// `#` stands for a digit. The statements of one list can make up a run.
-const STATEMENTS: [&[&str]; 5] = [
+const STATEMENTS: [&[&str]; 7] = [
     &[
         "INSERT INTO t (id, n, c) VALUES (1#, #, 'a ') ON CONFLICT (id) DO UPDATE SET n = (t.twice + excluded.twice) % 50",
         "INSERT INTO t AS x (id, n, s) VALUES (#, #, 'x#') ON CONFLICT (id) DO UPDATE SET n = excluded.n, s = excluded.s WHERE x.n < #",
@@ -29,6 +29,8 @@ const STATEMENTS: [&[&str]; 5] = [
         "UPDATE u SET n = n + 1 WHERE b = 'k#' AND a = #",
     ],
     &["DELETE FROM u WHERE a = # AND b = 'k#'", "DELETE FROM u WHERE (a, b) = (##, 'k##')"],
+    &["INSERT INTO t (id, n, c) VALUES (#####, #, 'b')", "INSERT INTO t (id, at) SELECT #####, now() WHERE # > 2"],
+    &["INSERT INTO e VALUES (###)", "INSERT INTO e VALUES (#, 's#')", "INSERT INTO e DEFAULT VALUES"],
     // These end a run, or fail now and then.
     &[
         "UPDATE t SET n = 7# WHERE id = #",
@@ -56,9 +58,9 @@ fn random_runs_of_writes_leave_postgresqls_rows() {
         for _ in 0..80 {
             let mut patterns = Vec::new();
             for _ in 0..random.random_range(1..4) {
-                let list = STATEMENTS[..4].choose(&mut random).unwrap();
+                let list = STATEMENTS[..6].choose(&mut random).unwrap();
                 for _ in 0..*[1, 3, 20, 150].choose(&mut random).unwrap() {
-                    let list = if random.random_bool(0.02) { STATEMENTS[4] } else { list };
+                    let list = if random.random_bool(0.02) { STATEMENTS[6] } else { list };
                     patterns.push(*list.choose(&mut random).unwrap());
                 }
             }
@@ -67,7 +69,7 @@ fn random_runs_of_writes_leave_postgresqls_rows() {
             let (found, wanted) = (client.sql(&request).await, postgres.query(&request));
             assert_eq!(found.is_ok(), wanted.is_ok(), "{request}: {:?}", found.err());
             let Ok(answer) = found else { continue };
-            for all in ["SELECT id, n, s, c::text, twice, (at IS NULL)::int FROM t", "SELECT * FROM u"] {
+            for all in ["SELECT id, n, s, c::text, twice, (at IS NULL)::int FROM t", "TABLE u", "TABLE e"] {
                 let all = format!("{all} ORDER BY 1, 2");
                 let rows = client.select(&all, answer.epoch).await.unwrap().rows;
                 assert_eq!(texts(&rows), postgres.query(&all).unwrap(), "{request}");

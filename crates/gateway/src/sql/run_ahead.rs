@@ -7,12 +7,12 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use freshet_plan::{Expr, Op, Plan, Table, Value};
+use freshet_plan::{Expr, Op, Table, Value};
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::{Batch, Codec};
-use freshet_sql::{Command, Environment, Parameter, RowWrite, Statement, Write};
+use freshet_sql::{Command, Environment, Parameter, RowWrite, RunKind, Statement, Write};
 
 use super::rights::permit;
 use super::schema::Schema;
@@ -73,19 +73,25 @@ impl Session {
         running.statement().get_or_init(|| statements[0].0.clone());
         let schema = self.schema(&running, true).await?;
         let prepared = self.within_timeout(async |session| session.prepare_run(&running, &schema, statements).await);
-        let Run { write, rows, counts, timed } = match prepared.await {
-            Ok(Some(run)) => run,
-            Err(error) if error.kind == Kind::Unavailable => return Err(error),
-            _ => {
-                let ahead = &mut self.transaction.ahead;
-                (ahead.last_length, ahead.failures) = (0, ahead.failures + 1);
-                ahead.pause = 4usize.saturating_pow(ahead.failures).min(KEYS_PER_LOOKUP);
-                return Ok(());
+        match prepared.await {
+            Ok(Some(Run { write, rows, counts, timed })) => {
+                self.transaction.timed.extend(timed.into_iter().map(|at| (write.table, at)));
+                match self.within_timeout(async |session| session.add_rows(&running, &schema, &write, rows).await).await {
+                    // No row has been added, and the error belongs to one of the statements.
+                    Err(error) if error.sqlstate == "23505" => {}
+                    Err(error) => return Err(error),
+                    Ok(_) => {
+                        self.transaction.ahead = Ahead { last_length: counts.len(), counts: counts.into(), ..Ahead::default() };
+                        return Ok(());
+                    }
+                }
             }
-        };
-        self.transaction.timed.extend(timed.into_iter().map(|at| (write.table, at)));
-        self.within_timeout(async |session| session.add_rows(&running, &schema, &write, rows).await).await?;
-        self.transaction.ahead = Ahead { last_length: counts.len(), counts: counts.into(), failures: 0, pause: 0 };
+            Err(error) if error.kind == Kind::Unavailable => return Err(error),
+            _ => {}
+        }
+        let ahead = &mut self.transaction.ahead;
+        (ahead.last_length, ahead.failures) = (0, ahead.failures + 1);
+        ahead.pause = 4usize.saturating_pow(ahead.failures).min(KEYS_PER_LOOKUP);
         Ok(())
     }
 
@@ -101,7 +107,8 @@ impl Session {
         let (grant, settings, of_schema) = (self.grant.clone(), self.settings.clone(), schema.clone());
         let bind = move |environment: &Environment| Ok(environment.bind_row_writes(of_schema.catalog(), &statements));
         let writes = running.compute(move || Ok(in_session(&grant, settings, (now, Some(now)), bind)?.0)).await?;
-        let [RowWrite { table: id, operation, .. }, _, ..] = writes[..] else { return Ok(None) };
+        let [first, _, ..] = &writes[..] else { return Ok(None) };
+        let RunKind { table: id, operation, reads_rows, numbered } = first.kind.clone();
         let (catalog, table) = (schema.catalog(), &schema.catalog().tables[&id]);
         if self.grant.has_row_filter(catalog, Source::Table(id))
             || table.expiry.is_some()
@@ -110,18 +117,25 @@ impl Session {
         {
             return Ok(None);
         }
-        let plan = Plan { op: Op::Table(id), inputs: Vec::new(), types: types_of(table) };
-        let write = Write { operation, plan, now, ..Write::of_given_rows(id, Vec::new()) };
+        let is_plain_insert = !reads_rows && table.key.is_some();
+        let mut write = Write { operation, is_plain_insert, numbered, now, ..Write::of_given_rows(id, types_of(table)) };
+        if reads_rows {
+            write.plan.op = Op::Table(id);
+        }
         permit(&self.grant, catalog, &Command::Write(write.clone()))?;
         check_target(catalog, id, operation)?;
         schema.check_copied(&write.plan)?;
         self.check_history(schema, &write.plan, false)?;
         self.check_readable(schema, &write.plan, &[]).await?;
-        if self.settings.snapshot().is_none() {
+        if reads_rows && self.settings.snapshot().is_none() {
             self.sync().await?;
         }
         let writes = Arc::new(writes);
-        let Some((old, epoch)) = self.rows_of_run(running, schema, writes.clone()).await? else { return Ok(None) };
+        let found = match reads_rows {
+            true => self.rows_of_run(running, schema, writes.clone()).await?,
+            false => Some((Vec::new(), self.min_epoch)),
+        };
+        let Some((old, epoch)) = found else { return Ok(None) };
         let of_table = table.clone();
         let apply = move || Ok(apply(&of_table, &writes, &old, now)?.map(|it| (it, writes)));
         let Some(((batches, counts), writes)) = running.compute(apply).await? else { return Ok(None) };
@@ -142,7 +156,7 @@ impl Session {
     ) -> Result<Option<(Vec<Batch>, Epoch)>> {
         let of_schema = schema.clone();
         let lookups = move || {
-            let (id, table) = (writes[0].table, &of_schema.catalog().tables[&writes[0].table]);
+            let (id, table) = (writes[0].kind.table, &of_schema.catalog().tables[&writes[0].kind.table]);
             let types = Vec::from_iter(table.key.iter().flatten().map(|at| table.columns[*at].ty));
             let keys = Batch::from_values(&types, &Vec::from_iter(writes.iter().map(|it| (it.key.clone(), 1))));
             let keys = Codec::keys(&types).encode(&keys.columns, keys.len());
@@ -184,15 +198,15 @@ fn apply(table: &Table, writes: &[RowWrite], old: &[Batch], now: Timestamp) -> R
     let key_of = |row: &[Value]| Vec::from_iter(table.key.iter().flatten().map(|at| row[*at].clone()));
     let mut rows =
         HashMap::<_, _>::from_iter(old.iter().flat_map(Batch::to_values).map(|(row, _)| (key_of(&row), row)));
-    let (types, operation, mut written, mut counts) = (types_of(table), writes[0].operation, Vec::new(), Vec::new());
+    let (types, kind, mut written, mut counts) = (types_of(table), &writes[0].kind, Vec::new(), Vec::new());
     for write in writes {
         freshet_limits::interruption_point();
         let Ok(row) = write.apply(rows.get(&write.key).map(Vec::as_slice), now) else { break };
         counts.push(u64::from(row.is_some()));
         let Some(mut row) = row else { continue };
-        if operation == Operation::Delete {
+        if kind.operation == Operation::Delete {
             rows.remove(&write.key);
-        } else {
+        } else if kind.reads_rows {
             // A later statement may read a generated column.
             if !table.constraints.generated.is_empty() {
                 let mut one = [Batch::from_values(&types, &[(row, 1)])];
@@ -204,6 +218,7 @@ fn apply(table: &Table, writes: &[RowWrite], old: &[Batch], now: Timestamp) -> R
         written.push((row, 1));
     }
     let mut batches = Vec::from_iter(Batch::from_values(&types, &written).chunks());
-    let is_valid = operation == Operation::Delete || complete(table, (&[], now), &mut batches)?.is_none();
+    // Rows that lack numbers are completed once they have them.
+    let is_valid = kind.operation == Operation::Delete || !kind.numbered.is_empty() || complete(table, (&[], now), &mut batches)?.is_none();
     Ok((is_valid && !counts.is_empty()).then_some((batches, counts)))
 }

@@ -36,6 +36,10 @@ async fn a_run_obeys_rights_policies_versions_and_snapshots() {
     let ping =
         both("INSERT INTO latest VALUES (1, 5 - #, #) ON CONFLICT (id) DO UPDATE SET at = excluded.at, n = excluded.n");
     root.gets(&format!("{ping}; TABLE latest"), "1,4,1").await;
+    root.gets(&format!("{}; COMMIT; TABLE latest", both("INSERT INTO latest VALUES (1, 9 - #, #)")), "1,8,1").await;
+    root.run("CREATE TABLE ids (id SERIAL PRIMARY KEY, n INT, twice INT GENERATED ALWAYS AS (2 * id) STORED) WITH (on_conflict = 'replace')").await;
+    root.gets(&format!("{}; TABLE ids", both("INSERT INTO ids VALUES (DEFAULT, #)")), "1,1,2 2,2,4").await;
+    root.gets(&both("INSERT INTO ids (id) VALUES (#)"), "23505").await;
     let add = both("INSERT INTO fresh VALUES (1, #) ON CONFLICT (id) DO UPDATE SET n = fresh.n + excluded.n");
     root.gets(&format!("CREATE TABLE fresh (id INT PRIMARY KEY, n INT); {add}; TABLE fresh"), "1,3").await;
     root.gets(&format!("ALTER TABLE fresh ADD more INT DEFAULT 7; {add}; TABLE fresh"), "1,6,7").await;

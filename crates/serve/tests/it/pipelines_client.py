@@ -32,7 +32,7 @@ def check_replies(link):
         b"upsert": "INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = t.n + excluded.n WHERE t.n < 20",
         b"update": "UPDATE t SET n = n + 100 / ($2 + 1) WHERE id = $1 AND n <> $2",
         b"delete": "DELETE FROM t WHERE id = $1 AND n > $2",
-        b"insert": "INSERT INTO t VALUES ($1 + 100, $2)",
+        b"insert": "INSERT INTO t VALUES ($1 * 100 + $2 + 100, $2)",
     }
     link.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT CHECK (n <> 33))")
     for name, text in texts.items():
