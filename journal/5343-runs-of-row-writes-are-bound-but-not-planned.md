@@ -16,4 +16,5 @@ One run of `scripts/bench-application writes` on a busy machine, for 4,000 state
 | --- | --- | --- |
 | upserts | 28 s, 70 epochs | 0.48, 0.50 and 0.68 s, 2 epochs |
 | updates | 7.4 to 11.4 s | 0.38 to 0.52 s |
+| inserts | 1.4 to 2.8 s | 0.42 to 0.54 s |
 | deletes | 7.1 to 10.1 s | 0.32 to 0.53 s |

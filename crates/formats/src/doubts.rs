@@ -32,7 +32,9 @@ impl Doubts {
     /// leave out what is NULL, so there that alone is no sign of a mistake.
     pub fn warning(&self, (missing, stored): (&[&str], &str), replaces: bool, format: Format) -> Option<String> {
         let mut parts = Vec::new();
-        if !missing.is_empty() && (!self.ignored.is_empty() || replaces && !matches!(format, Format::Ndjson | Format::Json)) {
+        if !missing.is_empty()
+            && (!self.ignored.is_empty() || replaces && !matches!(format, Format::Ndjson | Format::Json))
+        {
             let erased = if replaces { " in place of any earlier value" } else { "" };
             parts.push(format!("no field was found for {}, so {stored} was stored{erased}", listed(missing)));
             parts.extend(

@@ -87,7 +87,10 @@ pub(crate) fn read_documents(body: &[u8], target: &mut Target) -> Result<(), Row
 }
 
 #[inline]
-fn read_rows<'a>(rows: impl Iterator<Item = Result<&'a str, &'static str>>, target: &mut Target) -> Result<(), RowError> {
+fn read_rows<'a>(
+    rows: impl Iterator<Item = Result<&'a str, &'static str>>,
+    target: &mut Target,
+) -> Result<(), RowError> {
     let (mut leads, mut waiting, mut is_eager) = (Vec::new(), Vec::new(), true);
     for row in rows {
         let row = row.map_err(|reason| target.error(0, None, reason))?;

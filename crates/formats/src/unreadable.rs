@@ -21,7 +21,9 @@ pub fn check_head(format: Format, head: &[u8]) -> Result<(), RowError> {
         (None, Some(kind)) if kind.matcher_type() == infer::MatcherType::Doc => {
             format!("it is an office document (.{}); save it as CSV", kind.extension())
         }
-        _ if matches!(format, Format::Csv | Format::Ndjson | Format::Json) && head.iter().take(2).any(|byte| *byte == 0) => {
+        _ if matches!(format, Format::Csv | Format::Ndjson | Format::Json)
+            && head.iter().take(2).any(|byte| *byte == 0) =>
+        {
             "it has zero bytes, as UTF-16 and UTF-32 do; save it as UTF-8".to_owned()
         }
         _ => return Ok(()),

@@ -31,6 +31,30 @@ pub fn links(plan: &Plan, sources: &[Source]) -> Vec<Link> {
     found
 }
 
+/// The same for values that the statement lists, as in `VALUES` or an array. Each link has the plan that gives them.
+pub fn listed_links(plan: &Plan, sources: &[Source]) -> Vec<(Plan, (Source, usize))> {
+    fn is_listed(plan: &Plan) -> bool {
+        let is_passed_on =
+            matches!(plan.op, Op::Filter(_) | Op::Project(_) | Op::Unnest(_) | Op::TopN(_) | Op::Union | Op::Join(_));
+        matches!(plan.op, Op::Values(_) | Op::Now) || is_passed_on && plan.inputs.iter().all(is_listed)
+    }
+    let mut found = Vec::from_iter(plan.inputs.iter().flat_map(|input| listed_links(input, sources)));
+    let Op::Join(join) = &plan.op else { return found };
+    let sides = if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) { 2 } else { 1 };
+    for key in join.keys.iter().filter(|key| !key.nulls_equal && join.kind != JoinKind::Full) {
+        for (side, value, other) in [(0, &key.left, &key.right), (1, &key.right, &key.left)].into_iter().take(sides) {
+            if let Some(to) = origin(&plan.inputs[1 - side], other, sources)
+                && value.ty == other.ty
+                && is_listed(&plan.inputs[side])
+            {
+                let inputs = vec![plan.inputs[side].clone()];
+                found.push((Plan { op: Op::Project(vec![value.clone()]), inputs, types: vec![value.ty] }, to));
+            }
+        }
+    }
+    found
+}
+
 /// Whether the plan reads a relation exactly once.
 pub fn reads_once(plan: &Plan, source: Source) -> bool {
     fn count(plan: &Plan, source: Source) -> usize {

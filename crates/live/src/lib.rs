@@ -27,7 +27,7 @@ mod ties;
 pub use arrangement::{Arrangement, ArrangementKey, Probe};
 pub use evaluator::{Evaluator, Stall};
 pub use extremes::lookups_of_extremes;
-pub use joins::{Link, links, reads_once};
+pub use joins::{Link, links, listed_links, reads_once};
 pub use query::{Query, common_lookup, is_light_plan, visible_through};
 pub use sifter::{Sifter, Unsifted};
 pub use stage::{EncodedRowFilter, RowFilter};

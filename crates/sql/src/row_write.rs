@@ -106,7 +106,8 @@ impl Environment<'_> {
                 _ => None,
             })
         };
-        let (((id, rel, row), insertion), operation) = binder.with_settled_parameters(statement.sql(), syntax, bind).ok()??;
+        let (((id, rel, row), insertion), operation) =
+            binder.with_settled_parameters(statement.sql(), syntax, bind).ok()??;
         let is_unusual = binder.settings_changed > 0 || context.asks_for_types.get() || self.reads_statement_time.get();
         // A plain view leaves no trace in `rel`.
         let names_others = binder.into_reads().iter().any(|it| *it != freshet_plan::Relation::Table(id));
@@ -124,7 +125,8 @@ impl Environment<'_> {
         let key = match (syntax, &flat.upsert_on) {
             (Syntax::Insert(insert), None) => {
                 // A key from `now()` has rules of its own.
-                let is_plain = insert.on.is_none() && !reads_rows && key_columns().all(|at| row[at].columns().is_empty());
+                let is_plain =
+                    insert.on.is_none() && !reads_rows && key_columns().all(|at| row[at].columns().is_empty());
                 is_plain.then(Vec::new)?
             }
             (Syntax::Insert(insert), Some(on)) if insert.on.is_some() && numbered.is_empty() => {
@@ -213,6 +215,7 @@ fn key_value(conditions: &[Expr], at: usize, table: &Table) -> Option<Value> {
         }
         None => false,
     };
-    let equality = conditions.iter().flat_map(equalities).find(|it| is_column(it.left) && as_literal(it.right).is_some())?;
+    let equality =
+        conditions.iter().flat_map(equalities).find(|it| is_column(it.left) && as_literal(it.right).is_some())?;
     value_of(&scalar::assign(equality.right.clone(), ty).ok()?).ok().filter(|value| *value != Value::Null)
 }

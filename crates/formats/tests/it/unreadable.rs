@@ -44,10 +44,12 @@ fn an_encoding_or_a_compression_that_is_not_read_is_named() {
 
 #[test]
 fn a_header_chooses_semicolons_or_tabs() {
-    for body in ["id;v\r\n1;2,5\r\n", "\"a,b\";\"id\";\"v\"\n;1;\"2,5\"\n", "id\tv\n1\t2,5\n", "\t\"id\"\tv\n0\t1\t2,5\n"] {
+    for body in
+        ["id;v\r\n1;2,5\r\n", "\"a,b\";\"id\";\"v\"\n;1;\"2,5\"\n", "id\tv\n1\t2,5\n", "\t\"id\"\tv\n0\t1\t2,5\n"]
+    {
         assert_eq!(read(Csv, Type::Text, body), r#"[1,"2,5"]"#, "{body}");
     }
-    assert_eq!(read(Csv, Type::Text, "v\t\na\tb;c\n"), r#"[null,"a\tb;c"]"#);
+    assert_eq!(read(Csv, Type::Text, "id\t\n1\n"), "[1,null]");
     assert!(read(Csv, Type::Float8, "id;v\n1;2,5\n").contains("2,5"));
 }
 

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use freshet_dataflow::OneShot;
 use freshet_delivery::{Route, Version};
 use freshet_limits::Claim;
-use freshet_live::{Link, common_lookup, links, reads_once};
+use freshet_live::{Link, common_lookup, links, listed_links, reads_once};
 use freshet_plan::Plan;
 use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::Source;
 use freshet_rows::lookup::{Condition, Lookup, NULL, Test};
 use freshet_rows::{Changes, Codec};
 
@@ -31,6 +33,8 @@ pub(super) struct Gathered<'a> {
     routes: &'a [Route],
     at: Sealed,
     links: Vec<Link>,
+    /// For an input, a condition that it has a value which the statement lists.
+    listed: Vec<(Source, Condition)>,
     /// For each input, its rows once they have been read. They have passed its sieve, if it has one.
     pages: Vec<Option<Vec<Page>>>,
     /// For each input, the last lookup that found too many rows.
@@ -52,7 +56,19 @@ impl<'a> Gathered<'a> {
         let is_stored = |(source, column): (_, usize)| column < version.catalog.describe(From::from(source)).1.len();
         links.retain(|link| !overlays.contains_key(&link.from.0) && is_stored(link.to));
         let (pages, failed) = inputs.iter().map(|_| (None, None)).unzip();
-        Gathered { running, version, plan, inputs, routes, at, links, pages, failed, claim: running.claim() }
+        Gathered {
+            running,
+            version,
+            plan,
+            inputs,
+            routes,
+            at,
+            links,
+            listed: Vec::new(),
+            pages,
+            failed,
+            claim: running.claim(),
+        }
     }
 
     /// Reads the inputs without a policy that a key or an index finds, and tells whether there were any.
@@ -87,6 +103,9 @@ impl<'a> Gathered<'a> {
 
     /// Reads all other inputs that the workers keep. It gives the rows of each by its position, and their memory.
     pub async fn read_rest(mut self) -> Result<(Vec<(usize, Vec<Page>)>, Claim), Stop> {
+        if Box::pin(self.find_listed()).await {
+            self.look_up().await?;
+        }
         while let Some(position) = self.next_to_read()? {
             let (input, route) = (&self.inputs[position], &self.routes[position]);
             let mut all = Vec::new();
@@ -110,6 +129,29 @@ impl<'a> Gathered<'a> {
         }
         let read = self.pages.into_iter().enumerate().filter_map(|(position, pages)| Some((position, pages?)));
         Ok((read.collect(), self.claim))
+    }
+
+    /// Computes the values that the statement lists and joins with unread inputs. Tells whether there were any.
+    async fn find_listed(&mut self) -> bool {
+        let unread = self.unread().map(|(_, input)| input.source);
+        let mut links = listed_links(self.plan, &Vec::from_iter(unread.filter(|it| reads_once(self.plan, *it))));
+        links.retain(|(_, (source, column))| *column < self.version.catalog.describe((*source).into()).1.len());
+        for (values, (source, column)) in links {
+            let (codec, now) = (Codec::keys(&values.types), self.at.time);
+            let list = move || {
+                let mut keys = BTreeSet::new();
+                for batch in OneShot::new(&values, now).finish()? {
+                    keys.extend(codec.encode(&batch.columns, batch.len()).iter().map(<[u8]>::to_vec));
+                }
+                keys.remove(NULL);
+                Ok((keys.iter().map(Vec::len).sum::<usize>() <= LINKED_BYTES_MAX).then(|| Vec::from_iter(keys)))
+            };
+            // An error is left to the query, which may not meet it.
+            if let Ok(Some(keys)) = self.running.compute(list).await {
+                self.listed.push((source, Condition { column, test: Test::OneOf(keys) }));
+            }
+        }
+        !self.listed.is_empty()
     }
 
     fn unread(&self) -> impl Iterator<Item = (usize, &'a Input)> {
@@ -136,7 +178,11 @@ impl<'a> Gathered<'a> {
             return Ok(Some(position));
         }
         let conditions = |input: &Input| common_lookup(self.plan, input.source, &input.visible).conditions.len();
-        Ok(self.unread().filter(|(_, input)| is_kept(input)).max_by_key(|(_, input)| conditions(input)).map(|(position, _)| position))
+        Ok(self
+            .unread()
+            .filter(|(_, input)| is_kept(input))
+            .max_by_key(|(_, input)| conditions(input))
+            .map(|(position, _)| position))
     }
 
     /// What an input's rows must pass to matter, as far as is known by now.
@@ -145,6 +191,7 @@ impl<'a> Gathered<'a> {
         let mut lookup = common_lookup(self.plan, input.source, &input.visible);
         let width = self.version.catalog.describe(input.source.into()).1.len();
         lookup.conditions.retain(|condition| condition.last_column() < width);
+        lookup.conditions.extend(self.listed.iter().filter(|it| it.0 == input.source).map(|it| it.1.clone()));
         for Link { from: (source, column), to } in self.links.iter().filter(|link| link.to.0 == input.source) {
             let at = self.inputs.iter().position(|input| input.source == *source).expect("links are between inputs");
             let Some(pages) = self.pages[at].as_ref().filter(|it| size_of_pages(it) <= LINKED_BYTES_MAX) else {

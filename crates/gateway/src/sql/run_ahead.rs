@@ -76,12 +76,14 @@ impl Session {
         match prepared.await {
             Ok(Some(Run { write, rows, counts, timed })) => {
                 self.transaction.timed.extend(timed.into_iter().map(|at| (write.table, at)));
-                match self.within_timeout(async |session| session.add_rows(&running, &schema, &write, rows).await).await {
+                match self.within_timeout(async |session| session.add_rows(&running, &schema, &write, rows).await).await
+                {
                     // No row has been added, and the error belongs to one of the statements.
                     Err(error) if error.sqlstate == "23505" => {}
                     Err(error) => return Err(error),
                     Ok(_) => {
-                        self.transaction.ahead = Ahead { last_length: counts.len(), counts: counts.into(), ..Ahead::default() };
+                        self.transaction.ahead =
+                            Ahead { last_length: counts.len(), counts: counts.into(), ..Ahead::default() };
                         return Ok(());
                     }
                 }
@@ -118,7 +120,8 @@ impl Session {
             return Ok(None);
         }
         let is_plain_insert = !reads_rows && table.key.is_some();
-        let mut write = Write { operation, is_plain_insert, numbered, now, ..Write::of_given_rows(id, types_of(table)) };
+        let mut write =
+            Write { operation, is_plain_insert, numbered, now, ..Write::of_given_rows(id, types_of(table)) };
         if reads_rows {
             write.plan.op = Op::Table(id);
         }
@@ -219,6 +222,8 @@ fn apply(table: &Table, writes: &[RowWrite], old: &[Batch], now: Timestamp) -> R
     }
     let mut batches = Vec::from_iter(Batch::from_values(&types, &written).chunks());
     // Rows that lack numbers are completed once they have them.
-    let is_valid = kind.operation == Operation::Delete || !kind.numbered.is_empty() || complete(table, (&[], now), &mut batches)?.is_none();
+    let is_valid = kind.operation == Operation::Delete
+        || !kind.numbered.is_empty()
+        || complete(table, (&[], now), &mut batches)?.is_none();
     Ok((is_valid && !counts.is_empty()).then_some((batches, counts)))
 }

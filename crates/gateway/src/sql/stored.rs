@@ -8,11 +8,13 @@ use arrow::array::Array;
 use freshet_delivery::Version;
 use freshet_plan::{Comparison, Expr, Function, Op, Plan, Table, Type, Value};
 use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, TableId, Timestamp};
-use freshet_rows::lookup::is_comparable;
-use freshet_rows::{Batch, Codec, key_hash, value_at};
+use freshet_rows::lookup::{Condition, Lookup, Test, Visible, is_comparable};
+use freshet_rows::{Batch, Changes, Codec, key_hash, value_at};
 use freshet_scalar::Program;
 use freshet_sql::Select;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
 use super::Running;
@@ -83,29 +85,80 @@ impl Running {
         (least, pinned): (Epoch, Option<Sealed>),
     ) -> Result<Stored> {
         let table = &version.catalog.tables[&id];
-        let (of_table, wanted, codec) = (table.clone(), keys.clone(), Codec::rows(&types_of(table)));
-        let queries = move || Ok(queries(id, &of_table, &wanted));
-        let queries = if keys.len() <= INLINE_KEYS_MAX { queries() } else { self.compute(queries).await }?;
-        let start = |select| self.select(version, (select, overlays.clone()), least, pinned.clone(), None);
-        let mut results = stream::iter(queries).map(start).buffer_unordered(LOOKUPS_AT_ONCE);
+        let codec = Codec::rows(&types_of(table));
         let (mut digests, mut filled, mut expires, mut epochs) = (HashMap::new(), None, None, BTreeSet::new());
-        while let Some(mut rows) = results.next().await.transpose()? {
-            epochs.insert(rows.epoch);
-            while let Some(batch) = rows.next().await? {
-                let (found, encoded) = (encode_keys(table, &batch.columns), codec.encode(&batch.columns, batch.len()));
-                let expiries =
-                    table.expiry.as_ref().map(|it| Program::compile(&it.time).evaluate(&batch.columns, batch.len()).0);
-                for (row, key) in found.iter().enumerate().filter(|(_, key)| keys.contains(*key)) {
-                    digests.insert(key.into(), key_hash(encoded.get(row)));
-                    filled = filled.or(watched.iter().copied().find(|at| batch.columns[*at].is_valid(row)));
-                    if let Some(Value::Int(time)) = expiries.as_ref().map(|times| value_at(times, row)) {
-                        expires = expires.into_iter().chain([Timestamp(time)]).min();
-                    }
+        let mut take = |epoch, batch: Option<Batch>| {
+            epochs.insert(epoch);
+            let Some(batch) = batch else { return };
+            let (found, encoded) = (encode_keys(table, &batch.columns), codec.encode(&batch.columns, batch.len()));
+            let expiries =
+                table.expiry.as_ref().map(|it| Program::compile(&it.time).evaluate(&batch.columns, batch.len()).0);
+            for (row, key) in found.iter().enumerate().filter(|(_, key)| keys.contains(*key)) {
+                digests.insert(key.into(), key_hash(encoded.get(row)));
+                filled = filled.or(watched.iter().copied().find(|at| batch.columns[*at].is_valid(row)));
+                if let Some(Value::Int(time)) = expiries.as_ref().map(|times| value_at(times, row)) {
+                    expires = expires.into_iter().chain([Timestamp(time)]).min();
+                }
+            }
+        };
+        let start = |select| self.select(version, (select, overlays.clone()), least, pinned.clone(), None);
+        let mut is_done = false;
+        if let Some(&[column]) = table.key.as_deref()
+            && (KEYS_PER_LOOKUP..=LOOKUPS_MAX * KEYS_PER_LOOKUP).contains(&keys.len())
+            && is_comparable(table.columns[column].ty)
+            && overlays.is_empty()
+            && !self.grant().has_row_filter(&version.catalog, Source::Table(id))
+        {
+            // A query for one key finds the epoch.
+            let first = queries(id, table, &keys.first().cloned().into_iter().collect()).remove(0);
+            let epoch = Box::pin(start(first)).await?.epoch;
+            let at = self.gateway().uplink.cluster().at_or_after(epoch);
+            if let Some(at) = pinned.clone().into_iter().chain(at).find(|at| at.epoch == epoch) {
+                take(epoch, None);
+                let take = |rows: Changes| rows.batches(&codec).for_each(|batch| take(epoch, Some(batch)));
+                is_done = Box::pin(self.look_up_directly(version, (id, column, &keys), at, take)).await;
+            }
+        }
+        if !is_done {
+            let (of_table, wanted) = (table.clone(), keys.clone());
+            let queries = move || Ok(queries(id, &of_table, &wanted));
+            let queries = if keys.len() <= INLINE_KEYS_MAX { queries() } else { self.compute(queries).await }?;
+            let mut results = stream::iter(queries).map(start).buffer_unordered(LOOKUPS_AT_ONCE);
+            while let Some(mut rows) = results.next().await.transpose()? {
+                take(rows.epoch, None);
+                while let Some(batch) = rows.next().await? {
+                    take(rows.epoch, Some(batch));
                 }
             }
         }
         let epochs = epochs.first().copied().unwrap_or(least)..=epochs.last().copied().unwrap_or(least);
         Ok(Stored { digests, filled, expires, epochs })
+    }
+
+    /// Finds the rows of keys that have one column, without making a query of them, which would cost more than the lookups.
+    /// Tells whether it has found all.
+    async fn look_up_directly(
+        &self,
+        version: &Version,
+        (id, column, keys): (TableId, usize, &KeySet),
+        at: Sealed,
+        mut take: impl FnMut(Changes),
+    ) -> bool {
+        let (mut left, mut running) = (keys.iter(), FuturesUnordered::new());
+        loop {
+            while running.len() < LOOKUPS_AT_ONCE && left.len() > 0 {
+                let test = Test::OneOf(left.by_ref().take(KEYS_PER_LOOKUP).map(|key| key.to_vec()).collect());
+                let (lookup, at) =
+                    (Lookup { conditions: vec![Condition { column, test }], ..Lookup::default() }, at.clone());
+                running.push(async move {
+                    self.look_up(version, Source::Table(id), (&lookup, &Visible::default()), at).await
+                });
+            }
+            match running.next().await {
+                Some(Ok(Some(found))) => take(found.rows),
+                other => return other.is_none(),
+            }
+        }
     }
 }
 

@@ -21,7 +21,11 @@ pub fn decode_slice(bytes: Bytes, types: &[Type]) -> Result<Vec<ArrayRef>, Malfo
 }
 
 /// As [`decode_slice`], but a column that is not wanted may be NULL too.
-pub fn decode_columns(bytes: Bytes, types: &[Type], is_wanted: impl Fn(usize) -> bool) -> Result<Vec<ArrayRef>, Malformed> {
+pub fn decode_columns(
+    bytes: Bytes,
+    types: &[Type],
+    is_wanted: impl Fn(usize) -> bool,
+) -> Result<Vec<ArrayRef>, Malformed> {
     let damaged = || Malformed("a slice is damaged, or not of its table".into());
     let mut rest = &bytes[..];
     let rows = varint::take(&mut rest).and_then(|rows| u32::try_from(rows).ok()).ok_or_else(damaged)?;

@@ -123,6 +123,8 @@ proptest! {
         let columns = Batch::from_values(&types, &rows).columns;
         let columns: Vec<_> = columns.iter().map(|column| column.slice(skip, rows.len() - skip)).collect();
         let bytes = bytes::Bytes::from([vec![0; misalign], encode_slice(&columns)].concat()).slice(misalign..);
+        let last = freshet_rows::decode_columns(bytes.clone(), &types, |at| at + 1 == types.len()).unwrap();
+        prop_assert_eq!(last.last(), columns.last());
         prop_assert_eq!(decode_slice(bytes, &types), Ok(columns));
     }
 

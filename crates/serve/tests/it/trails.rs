@@ -2,7 +2,8 @@
 
 use crate::sessions::Scene;
 
-const COLUMNS: &str = "id BIGINT, at TIMESTAMPTZ, truck INT, kind TEXT, note TEXT, kg NUMERIC(9, 2), wide NUMERIC(38), any_size NUMERIC,
+const COLUMNS: &str =
+    "id BIGINT, at TIMESTAMPTZ, truck INT, kind TEXT, note TEXT, kg NUMERIC(9, 2), wide NUMERIC(38), any_size NUMERIC,
     speed FLOAT8, is_full BOOL, uuid UUID, gap INTERVAL, tags INT[]";
 
 #[tokio::test(flavor = "multi_thread")]
@@ -34,6 +35,8 @@ async fn ranges_and_indexes_of_events_change_no_answer() {
         "SELECT count(*) FROM # WHERE note LIKE 'a long and common beginning 6%' AND kg < 150.25",
         "SELECT depot, sum(speed) FROM trucks t JOIN # e ON e.truck = t.id WHERE t.id = 4 AND e.id >= 200 GROUP BY 1",
         "SELECT count(*) FROM trucks t LEFT JOIN # e ON e.truck = t.id AND e.id < 3",
+        "SELECT v.n, e.id FROM (VALUES (1), (NULL), (1), (77)) v (n) LEFT JOIN # e ON e.truck = v.n AND e.id < 30",
+        "SELECT e.id, v.n FROM # e LEFT JOIN unnest(ARRAY[2, 3]) v (n) ON e.truck = v.n WHERE e.id < 5",
         "SELECT count(*) FROM # a JOIN # b ON b.id = a.id + 400 WHERE a.id < 10 AND a.truck = 1",
     ];
     let compare = async || {

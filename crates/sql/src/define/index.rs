@@ -39,9 +39,7 @@ impl Definer<'_> {
         let relation = *self.names.get(on).ok_or_else(missing)?;
         let (op, columns, pools) = match relation {
             Relation::Table(id) if self.catalog.tables[&id].retention.is_some() => return Err(outlives_retention()),
-            Relation::Table(id) => {
-                (Op::Table(id), self.catalog.tables[&id].columns.clone(), Vec::new())
-            }
+            Relation::Table(id) => (Op::Table(id), self.catalog.tables[&id].columns.clone(), Vec::new()),
             Relation::View(id)
                 if let View { materialized: Some(view), index: None, columns, .. } = &self.catalog.views[&id] =>
             {
@@ -92,6 +90,7 @@ impl Definer<'_> {
 
 /// An index would keep the rows that its table no longer has.
 pub(super) fn outlives_retention() -> Error {
-    Error::unsupported("an index on a table with a retention")
-        .hint("A query skips the batches that are outside its range of time. Or index a materialized view of the table.")
+    Error::unsupported("an index on a table with a retention").hint(
+        "A query skips the batches that are outside its range of time. Or index a materialized view of the table.",
+    )
 }
