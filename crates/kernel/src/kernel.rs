@@ -136,7 +136,7 @@ impl Shards<'_> {
         let roots: Vec<usize> = self.plan.shape.roots().collect();
         let columns = self.plan.decode(&rows, &roots);
         self.stored.facts.blocks().append(shard, block);
-        roots.iter().for_each(|path| self.stored.index_block(*path, shard, &ids, &columns, 1));
+        roots.iter().for_each(|path| self.stored.index_block(*path, (shard, block.number), &ids, &columns, 1));
         let (shards, concerns) = (&vec![shard; rows.len()], &vec![0; rows.len()]);
         let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
         self.join(&Chunk { facts: &rows, shards, concerns, sets, edited: None }, out)

@@ -152,6 +152,16 @@ impl StoredKeys {
         self.ends.push((shard, self.bytes.len()));
     }
 
+    /// Each shard and key, without the path's number.
+    pub fn iter(&self) -> impl Iterator<Item = (Vnode, &[u8])> {
+        let mut start = 0;
+        self.ends.iter().map(move |&(shard, end)| {
+            let mut key = &self.bytes[std::mem::replace(&mut start, end)..end];
+            varint::take(&mut key);
+            (shard, key)
+        })
+    }
+
     pub fn hashed(&self) -> Vec<Key<'_>> {
         let mut start = 0;
         let key =

@@ -3,18 +3,18 @@
 //! Paths change one at a time, while all others stand still. So the replays add up to exactly the change of the join, however
 //! many dimensions are edited in one epoch.
 
-use freshet_operators::sizes::Size;
+use freshet_operators::sizes::{BATCH_ROWS, Size};
 use freshet_operators::{Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rows::BATCH_BYTES_MAX;
-use freshet_rowstore::{Postings, RowId, decode};
+use freshet_rowstore::{IndexOf, RowId, decode};
 use freshet_state::{Bag, Key};
 
 use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
 use crate::readers::ReaderSets;
-use crate::shards::{Referrers, Shards, copies_of};
+use crate::shards::{IndexedFacts, Referrers, Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: Size = Size::new(16 * 1024);
@@ -37,7 +37,7 @@ impl Referrers<'_> {
     /// The facts that reach those of the edited copies that concern anybody.
     fn find_facts(
         &mut self,
-        postings: &mut Postings,
+        IndexedFacts { segments, postings, .. }: &mut IndexedFacts,
         mut path: usize,
         edits: &[Update],
         sets: &ReaderSets,
@@ -51,16 +51,35 @@ impl Referrers<'_> {
         while let Some(parent) = self.plan.shape.paths[path].parent {
             let (keys, mut referrers) = (stored.hashed(), Vec::new());
             prepare(&mut self.bag, &keys, out)?;
-            for (key, concern) in prefetched(&self.bag, &keys).zip(std::mem::take(&mut concerns)) {
-                referrers.extend(self.bag.rows(key).into_iter().map(|(referrer, _)| (key.vnode(), referrer)));
-                concerns.resize(referrers.len(), concern);
+            let of_keys = std::mem::take(&mut concerns);
+            for (keys, of_keys) in keys.chunks(BATCH_ROWS.get()).zip(of_keys.chunks(BATCH_ROWS.get())) {
+                for (key, concern) in prefetched(&self.bag, keys).zip(of_keys) {
+                    referrers.extend(self.bag.rows(key).into_iter().map(|(referrer, _)| (key.vnode(), referrer)));
+                    concerns.resize(referrers.len(), *concern);
+                }
+                out.work(&[])?;
             }
             (stored, path) = (StoredKeys::new(self.numbers[parent], referrers), parent);
         }
-        let (keys, mut found) = (stored.hashed(), Vec::new());
-        prepare(&mut postings.bag, &keys, out)?;
-        for (key, concern) in prefetched(&postings.bag, &keys).zip(concerns) {
-            postings.visit(key, from, |id| found.push(Found { id, shard: key.vnode(), concern }));
+        let (mut found, mut concerns) = (Vec::new(), &concerns[..]);
+        for keys in Vec::from_iter(stored.iter()).chunk_by(|a, b| a.0 == b.0) {
+            let (shard, concerns) = (keys[0].0, concerns.split_off(..keys.len()).expect("each key has its concern"));
+            let (number, keys) = (self.numbers[path], Vec::from_iter(keys.iter().map(|(_, key)| *key)));
+            let bytes = segments.visit(IndexOf(shard, number), &keys, |key, id| {
+                if id >= from {
+                    found.push(Found { id, shard, concern: concerns[key] });
+                }
+            });
+            out.has_read(0, bytes);
+            out.work(&[])?;
+            if postings.bag.size(shard) > 0 {
+                let stored = StoredKeys::new(number, keys.iter().map(|key| (shard, *key)));
+                let keys = stored.hashed();
+                prepare(&mut postings.bag, &keys, out)?;
+                for (key, &concern) in prefetched(&postings.bag, &keys).zip(concerns) {
+                    postings.visit(key, from, |id| found.push(Found { id, shard, concern }));
+                }
+            }
         }
         Ok(found)
     }
@@ -97,7 +116,7 @@ impl Shards<'_> {
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         } else {
             let sets = self.plan.interests.paths[path].concerned(&shape.paths[path].types, &versions);
-            let found = self.referrers.find_facts(&mut self.stored.postings, path, edits, &sets, from, out)?;
+            let found = self.referrers.find_facts(&mut self.stored, path, edits, &sets, from, out)?;
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         };
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));

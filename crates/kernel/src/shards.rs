@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use freshet_operators::Emit;
 use freshet_operators::sizes::Size;
 use freshet_protocol::Vnode;
-use freshet_rowstore::{Postings, Presence, Ranges, RowId, decode};
+use freshet_rowstore::{IndexOf, Postings, Presence, Ranges, RowId, Segments, decode};
 use freshet_state::{Bag, Key, Map, PREFETCH_KEYS, Tables};
 
 use crate::cache::Cache;
@@ -20,6 +20,10 @@ use crate::store::Store;
 /// The size that a kernel's cache may reach while memory is plentiful.
 const CACHE_BYTES_MAX: Size = Size::new(16 << 20);
 
+/// Those of [`Segments`]. A leaf is read from disk as a whole, and a segment is merged within one step.
+const LEAF_BYTES: Size = Size::new(2048);
+const SEGMENT_BYTES_MAX: Size = Size::new(512 << 10);
+
 /// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
 /// order.
 pub mod slot {
@@ -28,6 +32,7 @@ pub mod slot {
     pub const COPIES: u8 = 1;
     pub const REGISTRY: u8 = 2;
     pub const ERASED: u8 = 5;
+    pub const SEGMENTS: u8 = 7;
     // Those of the facts.
     pub const FACTS_REGISTRY: u8 = 3;
     pub const FILLS: u8 = 4;
@@ -63,7 +68,9 @@ pub struct IndexedFacts<'a> {
     pub plan: &'a Plan,
     numbers: &'a [u64],
     pub facts: Store<'a>,
-    /// For a path of one lookup, the facts with each key.
+    /// For a path of one lookup, the facts with each key. Appended facts are in the segments, but for the blocks that came from
+    /// format 4 or an earlier one.
+    pub segments: Segments<'a>,
     pub postings: Postings<'a>,
     /// For a window, the facts by the ordinals of their terms.
     pub ranges: Ranges<'a>,
@@ -72,17 +79,21 @@ pub struct IndexedFacts<'a> {
 impl<'a> IndexedFacts<'a> {
     pub fn open(plan: &'a Plan, numbers: &'a [u64], tables: Tables<'a>) -> Self {
         let (postings, ranges) = (Postings::new(tables.bag(slot::POSTINGS)), Ranges(tables.index(slot::RANGES)));
-        Self { plan, numbers, facts: Store::open(tables, plan.append_only), postings, ranges }
+        let (leaf_bytes, segment_bytes_max) = (LEAF_BYTES.get(), SEGMENT_BYTES_MAX.get());
+        let segments = Segments { map: tables.map(slot::SEGMENTS), leaf_bytes, segment_bytes_max };
+        Self { plan, numbers, facts: Store::open(tables, plan.append_only), segments, postings, ranges }
     }
 
     /// Adds the facts of a [part](Store::parts) to the indexes of these paths, or removes those of a block if `sign` is -1.
     /// Returns how many they are, and their size.
     pub fn index_part(&mut self, paths: &[usize], shard: Vnode, part: &[u64], sign: i64) -> (usize, usize) {
+        let mut is_done = |path: &usize| sign < 0 && self.segments.remove(IndexOf(shard, self.numbers[*path]), part[0]);
+        let paths: &Vec<usize> = &paths.iter().copied().filter(|path| !is_done(path)).collect();
         let (ids, rows) = self.facts.part(shard, part);
         let (columns, bytes) = (self.plan.decode(&rows, paths), rows.bytes());
         for &path in paths {
             if self.plan.append_only {
-                self.index_block(path, shard, &ids, &columns, sign);
+                self.index_block(path, (shard, part[0]), &ids, &columns, sign);
             } else {
                 self.index_changes(path, &Vec::from_iter(ids.iter().map(|id| (shard, *id, Presence::Came))), &columns);
             }
@@ -90,8 +101,15 @@ impl<'a> IndexedFacts<'a> {
         (ids.len(), bytes)
     }
 
-    /// Adds one block of appended facts to a path's index if `sign` is 1, and removes it if that is -1.
-    pub fn index_block(&mut self, path: usize, shard: Vnode, ids: &[RowId], columns: &[ArrayRef], sign: i64) {
+    /// Adds one block of appended facts to a path's index if `sign` is 1. If that is -1, it removes one that is in no segment.
+    pub fn index_block(
+        &mut self,
+        path: usize,
+        (shard, block): (Vnode, u64),
+        ids: &[RowId],
+        columns: &[ArrayRef],
+        sign: i64,
+    ) {
         if let Some(term) = &self.plan.terms[path] {
             let (terms, key) = (term.each(columns, ids.len()), StoredKeys::new(self.numbers[path], [(shard, &[][..])]));
             let rows = ids.iter().enumerate().filter_map(|(at, id)| Some((terms.ordinal(at)?, *id)));
@@ -106,14 +124,13 @@ impl<'a> IndexedFacts<'a> {
             sorted[ends[*key as usize]] = *id;
             ends[*key as usize] += 1;
         }
-        let (stored, mut valid) = (distinct.stored(self.numbers[path]), distinct.valid());
-        for keys in stored.hashed().chunks(PREFETCH_KEYS) {
-            self.postings.bag.prefetch(keys);
-            for (key, (at, ..)) in keys.iter().zip(&mut valid) {
-                let start = at.checked_sub(1).map_or(0, |before| ends[before]);
-                self.postings.add(*key, &sorted[start..ends[at]], sign);
-            }
+        let ids_of = |at: usize| &sorted[at.checked_sub(1).map_or(0, |before| ends[before])..ends[at]];
+        let lists = distinct.valid().map(|(at, _, key)| (key, ids_of(at)));
+        if sign > 0 {
+            return self.segments.add(IndexOf(shard, self.numbers[path]), block, lists);
         }
+        let stored = distinct.stored(self.numbers[path]);
+        stored.hashed().into_iter().zip(lists).for_each(|(key, (_, ids))| self.postings.add(key, ids, sign));
     }
 
     /// Brings a path's index up to date with facts that have come or gone one by one.
@@ -208,6 +225,7 @@ impl<'a> Shards<'a> {
         self.copies.for_each(shard, |key, _| keys.extend(change.has_retired(key).then(|| key.to_vec())));
         out.has_read(keys.len(), self.copies.size(shard) as usize);
         keys.iter().for_each(|key| self.copies.remove(Key::new(shard, key)));
+        change.retired.iter().for_each(|number| self.stored.segments.clear(IndexOf(shard, *number)));
         for bag in [&mut self.stored.postings.bag, &mut self.referrers.bag] {
             let retired = change.retired_entries(|visit| bag.for_each_term(shard, u64::MAX, visit), |key, _| key, out);
             retired.iter().for_each(|(key, row, count)| bag.discard(Key::new(shard, key), row, *count));

@@ -16,6 +16,7 @@ const ROW_BITS: u32 = u8::BITS;
 const PAGE_BYTES_MAX: usize = 16 * 1024;
 /// The number of a page is that of its block, and then so many bits for its place in that.
 const PAGE_BITS: u32 = 6;
+pub(crate) const BLOCK_ID_BITS: u32 = PAGE_BITS + ROW_BITS;
 pub const BLOCK_ROWS_MAX: usize = 8192;
 
 /// Rows that are appended together, and may be removed together, in the form in which they are stored.

@@ -1,10 +1,11 @@
 //! Stores a relation's rows once, and finds them by several keys.
 //!
 //! [`Blocks`] holds rows that are only appended, and [`Pages`] those that may be removed. Both give each a [`RowId`] within its
-//! vnode. [`Postings`] lists the ids under each value of a key, and [`Ranges`] finds those whose value is in a range. All are
-//! layouts of one table of `state`, so they roll back, move and spill with their vnode.
+//! vnode. [`Segments`] lists the ids under each value of a key for the first kind, and [`Postings`] for the second. [`Ranges`] finds
+//! those whose value is in a range. All are layouts of one table of `state`, so they roll back, move and spill with their vnode.
 
 mod blocks;
+mod leaf;
 pub mod numbers;
 mod packed;
 mod pages;
@@ -12,6 +13,7 @@ mod postings;
 mod ranges;
 mod rows;
 mod scan;
+mod segments;
 
 pub use blocks::{BLOCK_ROWS_MAX, Block, Blocks};
 pub use pages::{Pages, Presence, StoredRow};
@@ -19,6 +21,7 @@ pub use postings::Postings;
 pub use ranges::Ranges;
 pub use rows::{FieldBuffer, Rows, decode, split, unread};
 pub use scan::Scanned;
+pub use segments::{IndexOf, Segments};
 
 /// A row's place in its vnode. It holds for as long as the row is there. Appended rows have ascending ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

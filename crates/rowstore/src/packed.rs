@@ -288,7 +288,9 @@ impl<'a> PageRows<'a> {
         let mut visit = |target, field: u64| {
             visit(target, column.least.wrapping_add_unsigned(field & mask), column.has_nulls & (field & mask == mask));
         };
-        if column.bits <= u64::BITS - 7 {
+        if column.bits == 0 {
+            places.iter().zip(targets).for_each(|(_, target)| visit(target, 0));
+        } else if column.bits <= u64::BITS - 7 {
             for (bit, target) in bits.zip(targets) {
                 visit(target, u64::from_le_bytes(bytes_at(self.bytes, bit / 8)) >> (bit % 8));
             }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use freshet_plan::{NodeId, Type, Value};
 use freshet_protocol::{Epoch, Timestamp, Vnode};
 use freshet_rows::{Batch, Codec};
-use freshet_rowstore::{Block, Blocks, FieldBuffer, Pages, Postings, Presence, Ranges, RowId, Rows, StoredRow};
+use freshet_rowstore::{
+    Block, Blocks, FieldBuffer, IndexOf, Pages, Postings, Presence, Ranges, RowId, Rows, Segments, StoredRow,
+};
 use freshet_state::{Key, State};
 use rand::prelude::*;
 
@@ -92,6 +94,50 @@ fn appended_rows_are_found_by_their_ids_until_their_epoch_is_undone() {
     blocks.all(VNODE).into_iter().for_each(|block| _ = blocks.erase(VNODE, block, &TYPES, |column| column % 2 == 1));
     rows.iter_mut().flat_map(|(row, _)| row.iter_mut().step_by(2)).for_each(|value| *value = Value::Null);
     assert!(values(&blocks.read(&ids).0) == rows && blocks.time(VNODE, 0) == Some(Timestamp(-5)));
+}
+
+#[test]
+fn segments_have_the_ids_of_the_blocks_that_have_not_gone() {
+    // The last two are long, and their hashes agree in the bits that a rank has.
+    let mut hashes = std::collections::HashMap::new();
+    let long = |number: u64| format!("a long key {number}").into_bytes();
+    let alike = (0..).find_map(|it| Some([it, hashes.insert(freshet_rows::key_hash(&long(it)) >> 32, it)?])).unwrap();
+    let short = (0..300u64).map(|number| (number * number * number).to_le_bytes()[..1 + number as usize % 8].to_vec());
+    let keys = Vec::from_iter(short.chain(alike.map(long)).collect::<std::collections::BTreeSet<_>>());
+    for (seed, (leaf_bytes, segment_bytes_max)) in (0..).zip([(1, 1), (40, 5000), (2048, 1 << 19), (1 << 20, 1 << 20)])
+    {
+        let (mut rng, mut state) = (SmallRng::seed_from_u64(seed), State::default());
+        let map = state.tables(NODE, Epoch(1)).map(0);
+        let (mut segments, index) = (Segments { map, leaf_bytes, segment_bytes_max }, IndexOf(VNODE, 3));
+        let mut model = BTreeMap::<u64, BTreeMap<&[u8], Vec<RowId>>>::new();
+        for round in 0..400 {
+            // Blocks go out of order, and some come again.
+            let block = if rng.random_bool(0.6) { round } else { rng.random_range(0..=round) };
+            for gone in
+                (0..rng.random_range(0..round / 100 * 3 + 1)).map(|_| rng.random_range(0..=round)).chain([block])
+            {
+                assert_eq!(segments.remove(index, gone), model.remove(&gone).is_some());
+            }
+            let lists = model.entry(block).or_default();
+            for place in 0..1 << rng.random_range(0..9) >> 1 {
+                lists.entry(keys.choose(&mut rng).unwrap()).or_default().push(RowId(block << 14 | (place * 100)));
+            }
+            segments.add(index, block, lists.iter().map(|(key, ids)| (*key, &ids[..])));
+
+            let sought = Vec::from_iter((0..1 << (round % 10)).map(|_| &keys.choose(&mut rng).unwrap()[..]));
+            let mut found = vec![Vec::new(); sought.len()];
+            segments.visit(index, &sought, |key, id| found[key].push(id));
+            for (key, mut ids) in sought.into_iter().zip(found) {
+                ids.sort();
+                assert!(ids.iter().eq(model.values().filter_map(|lists| lists.get(key)).flatten()), "{seed}, {round}");
+            }
+        }
+        match seed % 2 {
+            0 => segments.clear(index),
+            _ => model.keys().for_each(|block| assert!(segments.remove(index, *block))),
+        }
+        assert_eq!(segments.map.size(VNODE), 0);
+    }
 }
 
 #[test]

@@ -1,0 +1,258 @@
+//! The ids of the appended rows that have each value of a key.
+//!
+//! Each block gets a *segment*: its keys in order, in [leaves](crate::leaf) that never change. Small segments are merged, so a key
+//! is stored once for many blocks, and its ids lie end to end. A search for many keys walks along each segment once. A block that
+//! goes is only struck from its segment's list, until most of that segment's blocks have gone.
+
+use std::ops::Range;
+
+use freshet_protocol::Vnode;
+use freshet_rows::varint;
+use freshet_state::{Key, Map};
+use serde::{Deserialize, Serialize};
+
+use crate::RowId;
+use crate::blocks::BLOCK_ID_BITS;
+use crate::leaf::{Entry, Leaf, Writer, gallop, rank};
+
+/// So many segments are merged at least. An id is then written about three times, and a search meets about ten segments.
+const MERGED_MIN: usize = 8;
+
+/// A map that holds segments.
+pub struct Segments<'a> {
+    pub map: Map<'a>,
+    /// A leaf ends once it has so many bytes, and no merge makes a segment of more than so many.
+    pub leaf_bytes: usize,
+    pub segment_bytes_max: usize,
+}
+
+/// One index of one vnode's blocks, by its number.
+#[derive(Clone, Copy)]
+pub struct IndexOf(pub Vnode, pub u64);
+
+/// An index's entry in the map. The newest segment is last.
+#[derive(Default, Serialize, Deserialize)]
+struct Directory {
+    segments: Vec<Segment>,
+    next_number: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Segment {
+    number: u64,
+    /// The numbers of its blocks that have not gone, in order, and how many blocks it was made with.
+    blocks: Vec<Range<u64>>,
+    first_blocks: u64,
+    /// None of its ids is less.
+    base: u64,
+    bytes: usize,
+    /// For each leaf, the distance of its first rank from that of the leaf before.
+    gaps: Vec<u64>,
+}
+
+impl IndexOf {
+    /// The key of its directory, or of a segment's leaf.
+    fn name(self, leaf: Option<(u64, usize)>) -> Vec<u8> {
+        let mut name = Vec::new();
+        varint::put(&mut name, self.1);
+        leaf.into_iter().flat_map(|(segment, leaf)| [segment, leaf as u64]).for_each(|it| varint::put(&mut name, it));
+        name
+    }
+}
+
+fn count(blocks: &[Range<u64>]) -> u64 {
+    blocks.iter().map(|range| range.end - range.start).sum()
+}
+
+impl Segment {
+    /// The position of the range that has a block.
+    #[inline]
+    fn place_of(&self, block: u64) -> Option<usize> {
+        let at = self.blocks.partition_point(|range| range.end <= block);
+        self.blocks.get(at).is_some_and(|range| range.start <= block).then_some(at)
+    }
+
+    fn first_ranks(&self) -> Vec<u64> {
+        let add = |rank: &mut u64, gap: &u64| Some((*rank += gap, *rank).1);
+        self.gaps.iter().scan(0, add).collect()
+    }
+
+    /// Visits those of an entry's ids whose blocks have not gone. `is_whole` tells that none has.
+    #[inline]
+    fn visit(&self, entry: Entry, is_whole: bool, mut visit: impl FnMut(RowId)) {
+        if is_whole {
+            return entry.visit(self.base, visit);
+        }
+        entry.visit(self.base, |id| self.place_of(id.0 >> BLOCK_ID_BITS).into_iter().for_each(|_| visit(id)));
+    }
+
+    fn is_whole(&self) -> bool {
+        count(&self.blocks) == self.first_blocks
+    }
+}
+
+impl Segments<'_> {
+    fn directory(&self, index: IndexOf) -> Directory {
+        let stored = self.map.get(Key::new(index.0, &index.name(None)));
+        stored.map(|bytes| postcard::from_bytes(bytes).expect("it was stored")).unwrap_or_default()
+    }
+
+    fn store(&mut self, index: IndexOf, directory: &Directory) {
+        let name = index.name(None);
+        match directory.segments.is_empty() {
+            true => self.map.remove(Key::new(index.0, &name)),
+            false => self.map.put(Key::new(index.0, &name), &postcard::to_stdvec(directory).expect("it is plain data")),
+        }
+    }
+
+    /// The bytes of these leaves, each of which is a segment's number and a position in that.
+    fn fetch(&self, index: IndexOf, leaves: impl Iterator<Item = (u64, usize)>) -> Vec<&[u8]> {
+        let names = Vec::from_iter(leaves.map(|leaf| index.name(Some(leaf))));
+        let keys = Vec::from_iter(names.iter().map(|name| Key::new(index.0, name)));
+        let keys = keys.chunks(self.map.prefetch_keys()).inspect(|keys| self.map.prefetch(keys)).flatten();
+        keys.map(|key| self.map.get(*key).expect("a segment has its leaves")).collect()
+    }
+
+    fn remove_leaves(&mut self, index: IndexOf, segment: &Segment) {
+        (0..segment.gaps.len())
+            .for_each(|leaf| self.map.remove(Key::new(index.0, &index.name(Some((segment.number, leaf))))));
+    }
+
+    /// Stores a new segment of these blocks. `write` is given the map's segments, and must push the keys.
+    fn write(
+        &mut self,
+        (index, next_number): (IndexOf, &mut u64),
+        blocks: Vec<Range<u64>>,
+        write: impl FnOnce(&Self, &mut Writer),
+    ) -> Segment {
+        let (number, base) = (std::mem::replace(next_number, *next_number + 1), blocks[0].start << BLOCK_ID_BITS);
+        let mut writer = Writer::new(base, self.leaf_bytes);
+        write(self, &mut writer);
+        let (mut segment, mut last) =
+            (Segment { number, first_blocks: count(&blocks), blocks, base, bytes: 0, gaps: Vec::new() }, 0);
+        for (at, (first_rank, leaf)) in writer.finish().into_iter().enumerate() {
+            self.map.put(Key::new(index.0, &index.name(Some((number, at)))), &leaf);
+            segment.gaps.push(first_rank - std::mem::replace(&mut last, first_rank));
+            segment.bytes += leaf.len();
+        }
+        segment
+    }
+
+    /// Replaces some segments by one, without the ids of the blocks that have gone.
+    fn merge(&mut self, index: IndexOf, directory: &mut Directory, merged: Range<usize>) {
+        let old = Vec::from_iter(directory.segments.drain(merged.clone()));
+        let mut blocks = Vec::from_iter(old.iter().flat_map(|segment| segment.blocks.iter().cloned()));
+        blocks.sort_unstable_by_key(|range| range.start);
+        blocks.dedup_by(|next, kept| (kept.end == next.start).then(|| kept.end = next.end).is_some());
+        let new = self.write((index, &mut directory.next_number), blocks, |this, writer| {
+            let (mut leaves, mut entries, mut ids) = (Vec::new(), Vec::new(), Vec::new());
+            for segment in &old {
+                let stored = this.fetch(index, (0..segment.gaps.len()).map(|leaf| (segment.number, leaf)));
+                for (first_rank, bytes) in segment.first_ranks().into_iter().zip(stored) {
+                    let leaf = Leaf::read(first_rank, bytes);
+                    entries.extend((0..leaf.len()).map(|at| (leaf.rank(at), leaves.len() as u32, at as u32)));
+                    leaves.push((leaf, segment, segment.is_whole()));
+                }
+            }
+            // The sort is stable and finds the runs, so it merges them.
+            entries.sort_by_key(|(rank, ..)| *rank);
+            let entry = |(_, leaf, at): &(u64, u32, u32)| leaves[*leaf as usize].0.entry(*at as usize);
+            for of_rank in entries.chunk_by_mut(|a, b| a.0 == b.0) {
+                if !entry(&of_rank[0]).key.is_empty() {
+                    of_rank.sort_by_key(|it| entry(it).key);
+                }
+                for of_key in of_rank.chunk_by(|a, b| entry(a).is_for(entry(b).key)) {
+                    ids.clear();
+                    for own in of_key {
+                        let (_, segment, is_whole) = leaves[own.1 as usize];
+                        segment.visit(entry(own), is_whole, |id| ids.push(id));
+                    }
+                    // A block that has been added again is in a later segment than its successors.
+                    ids.sort_unstable();
+                    if !ids.is_empty() {
+                        writer.push(of_key[0].0, entry(&of_key[0]).key, &ids);
+                    }
+                }
+            }
+        });
+        old.iter().for_each(|segment| self.remove_leaves(index, segment));
+        directory.segments.insert(merged.start, new);
+    }
+
+    /// Adds a block that the index does not have: each of its keys once, with that key's ids in order.
+    pub fn add<'k>(&mut self, index: IndexOf, block: u64, lists: impl Iterator<Item = (&'k [u8], &'k [RowId])>) {
+        let (mut directory, lists) = (self.directory(index), Vec::from_iter(lists));
+        let mut order = Vec::from_iter(lists.iter().enumerate().map(|(at, (key, _))| (rank(key), at)));
+        order.sort_unstable_by_key(|(rank, _)| *rank);
+        let new =
+            self.write((index, &mut directory.next_number), Vec::from_iter(Some(block..block + 1)), |_, writer| {
+                order.into_iter().for_each(|(rank, at)| writer.push(rank, lists[at].0, lists[at].1));
+            });
+        directory.segments.push(new);
+        // The most of the newest segments are merged of which none is over half of the result.
+        let (len, mut bytes, mut largest, mut first) = (directory.segments.len(), 0, 0, None);
+        for (at, segment) in directory.segments.iter().enumerate().rev() {
+            (bytes, largest) = (bytes + segment.bytes, largest.max(segment.bytes));
+            if bytes <= self.segment_bytes_max && 2 * largest <= bytes && len - at >= MERGED_MIN {
+                first = Some(at);
+            }
+        }
+        first.into_iter().for_each(|first| self.merge(index, &mut directory, first..len));
+        self.store(index, &directory);
+    }
+
+    /// Removes a block, and returns whether the index had it.
+    pub fn remove(&mut self, index: IndexOf, block: u64) -> bool {
+        let mut directory = self.directory(index);
+        let mut places = directory.segments.iter().enumerate().filter_map(|(at, it)| Some((at, it.place_of(block)?)));
+        let Some((at, place)) = places.next() else { return false };
+        let segment = &mut directory.segments[at];
+        let Range { start, end } = segment.blocks[place];
+        segment.blocks.splice(place..=place, [start..block, block + 1..end].into_iter().filter(|it| !it.is_empty()));
+        if segment.blocks.is_empty() {
+            self.remove_leaves(index, &directory.segments.remove(at));
+        } else if 4 * count(&segment.blocks) < segment.first_blocks {
+            self.merge(index, &mut directory, at..at + 1);
+        }
+        self.store(index, &directory);
+        true
+    }
+
+    /// Removes all blocks.
+    pub fn clear(&mut self, index: IndexOf) {
+        self.directory(index).segments.iter().for_each(|segment| self.remove_leaves(index, segment));
+        self.store(index, &Directory::default());
+    }
+
+    /// Visits the ids of some keys, each with its key's position, in no particular order. Returns the size of the leaves it read.
+    pub fn visit(&self, index: IndexOf, keys: &[&[u8]], mut visit: impl FnMut(usize, RowId)) -> usize {
+        let (directory, mut sought) =
+            (self.directory(index), Vec::from_iter(keys.iter().map(|key| rank(key)).zip(0..)));
+        sought.sort_unstable_by_key(|(rank, _)| *rank);
+        // Each leaf that may have any of the keys, with those.
+        let mut due = Vec::new();
+        for segment in &directory.segments {
+            let (first_ranks, is_whole, mut rest) = (segment.first_ranks(), segment.is_whole(), &sought[..]);
+            for (leaf, &first_rank) in first_ranks.iter().enumerate().rev() {
+                let own = rest.split_off(rest.partition_point(|(rank, _)| *rank < first_rank)..).expect("it is within");
+                due.extend((!own.is_empty()).then_some((segment, is_whole, leaf, first_rank, own)));
+            }
+        }
+        let leaves = self.fetch(index, due.iter().map(|(segment, _, leaf, ..)| (segment.number, *leaf)));
+        for (&(segment, is_whole, _, first_rank, own), bytes) in due.iter().zip(&leaves) {
+            let (leaf, mut at, mut next) = (Leaf::read(first_rank, bytes), 0, 0);
+            while let Some(&(rank, key)) = own.get(next) {
+                at = gallop(at, leaf.len(), |at| leaf.rank(at) < rank);
+                if at == leaf.len() {
+                    break;
+                }
+                let entries = (at..leaf.len()).take_while(|at| leaf.rank(*at) == rank).map(|at| leaf.entry(at));
+                entries
+                    .filter(|it| it.is_for(keys[key]))
+                    .for_each(|it| segment.visit(it, is_whole, |id| visit(key, id)));
+                next = gallop(next + 1, own.len(), |next| own[next].0 < leaf.rank(at));
+            }
+        }
+        leaves.iter().map(|leaf| leaf.len()).sum()
+    }
+}
