@@ -5,9 +5,11 @@
 //! and may be dropped between any two chunks.
 
 use std::cell::OnceCell;
+use std::collections::BTreeSet;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::ScalarBuffer;
+use freshet_operators::sizes::Size;
 use freshet_plan::Type;
 use freshet_rowstore::{Scanned, numbers, split, unread};
 
@@ -16,20 +18,33 @@ use crate::kernel::Plan;
 use crate::slots::Slots;
 use crate::values::{Dictionary, Values, decode, gather, grow};
 
+/// The size that a cache may reach before it has shown that replays need more.
+const FIRST_BYTES_MAX: Size = Size::new(4 << 20);
+/// Beyond so many keys, it is cheaper to forget all others too.
+const UNSETTLED_KEYS_MAX: Size = Size::new(16 * 1024);
+/// A window's row changes with each epoch, and readers compute its bounds from all the values that its dictionaries have had.
+const WINDOW_VERSIONS_MAX: usize = 4;
+
 pub struct Cache {
     pub paths: Vec<Copies>,
     /// For those of the facts' columns that are coded. That is not worth it for numbers.
     pub facts: Vec<Option<Dictionary>>,
+    /// The paths and the keys that only some shards may have edited so far. It is `None` if those are not known.
+    unsettled: Option<BTreeSet<(usize, Vec<u8>)>>,
+    /// How often its limit has been doubled.
+    doublings: u32,
 }
 
 /// The cache of one path.
 pub struct Copies {
     pub slots: Slots,
-    pub is_filled: Vec<bool>,
+    states: Vec<State>,
     /// The slots that hold the versions of edited rows during a replay.
     spares: Vec<u32>,
-    /// How many copies have been dropped. Their slots stay until all are forgotten.
+    /// How many slots are [`State::Dropped`], how many copies have been read for replays, and how many have been edited.
     dropped: usize,
+    replayed: usize,
+    edited: usize,
     /// The size of the longest row.
     pub widest: usize,
     pub columns: Vec<Values>,
@@ -39,13 +54,23 @@ pub struct Copies {
     positions: Vec<u32>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Filled,
+    Empty,
+    /// It is empty, and will probably stay so until all slots are forgotten.
+    Dropped,
+}
+
 impl Copies {
     fn new(plan: &Plan, path: usize, columns: Vec<Values>) -> Self {
         let mut this = Self {
             slots: Slots::new(plan.keys[path].is_integer),
-            is_filled: vec![true],
+            states: vec![State::Filled],
             spares: Vec::new(),
             dropped: 0,
+            replayed: 0,
+            edited: 0,
             widest: 0,
             columns,
             links: vec![Vec::new(); plan.shape.paths[path].children.len()],
@@ -55,10 +80,14 @@ impl Copies {
         this
     }
 
+    fn empty(plan: &Plan, path: usize) -> Self {
+        Self::new(plan, path, plan.shape.paths[path].types.iter().map(|_| Values::new()).collect())
+    }
+
     /// Makes room for the slots that have been added.
     fn grow(&mut self) {
         let len = self.slots.len();
-        grow(&mut self.is_filled, len, false);
+        grow(&mut self.states, len, State::Empty);
         self.columns.iter_mut().for_each(|values| values.grow(len));
         self.links.iter_mut().for_each(|links| grow(links, len, 0));
     }
@@ -69,14 +98,32 @@ impl Copies {
             self.spares.push(self.slots.spare());
         }
         self.grow();
+        self.spares[..len].iter().for_each(|slot| self.states[*slot as usize] = State::Filled);
         self.spares[..len].to_vec()
     }
 
     /// The key's copy has changed, or has been dropped.
     pub fn invalidate(&mut self, key: &[u8], is_dropped: bool) {
-        if let Some(slot) = self.slots.find(name(key)) {
-            self.dropped += usize::from(std::mem::take(&mut self.is_filled[slot as usize]) && is_dropped);
+        let Some(state) = self.slots.find(name(key)).map(|slot| &mut self.states[slot as usize]) else { return };
+        if is_dropped {
+            self.dropped += usize::from(std::mem::replace(state, State::Dropped) != State::Dropped);
+        } else if *state == State::Filled {
+            (*state, self.edited) = (State::Empty, self.edited + 1);
         }
+    }
+
+    /// The position of the first of each of these slots that is empty. They count as filled from now on.
+    pub fn claim_empty(&mut self, slots: &[u32], is_replay: bool) -> Vec<usize> {
+        let mut empty = Vec::new();
+        for (at, slot) in slots.iter().enumerate() {
+            let state = &mut self.states[*slot as usize];
+            if *state != State::Filled {
+                self.dropped -= usize::from(std::mem::replace(state, State::Filled) == State::Dropped);
+                empty.push(at);
+            }
+        }
+        self.replayed += usize::from(is_replay) * empty.len();
+        empty
     }
 
     /// Visits the wanted columns of the rows in these slots, as dictionaries.
@@ -87,10 +134,10 @@ impl Copies {
         is_wanted: impl Fn(usize) -> bool,
         mut visit: impl FnMut(usize, ArrayRef),
     ) {
-        let (known, Self { columns, positions, is_filled, .. }) = (OnceCell::new(), self);
+        let (known, Self { columns, positions, states, .. }) = (OnceCell::new(), self);
         for (at, values) in columns.iter_mut().enumerate().filter(|(at, _)| is_wanted(*at)) {
             let of_all = || {
-                grow(positions, is_filled.len(), 0);
+                grow(positions, states.len(), 0);
                 distinct(slots, positions)
             };
             visit(at, values.column(types[at], slots, || known.get_or_init(of_all)));
@@ -100,7 +147,7 @@ impl Copies {
     fn footprint(&self) -> usize {
         let words = self.links.iter().chain([&self.positions, &self.spares]).map(Vec::capacity).sum::<usize>();
         let values = self.columns.iter().map(Values::footprint).sum::<usize>();
-        self.slots.footprint() + self.is_filled.capacity() + 4 * words + values
+        self.slots.footprint() + self.states.capacity() + 4 * words + values
     }
 }
 
@@ -127,16 +174,39 @@ fn distinct(slots: &[u32], scratch: &mut [u32]) -> (Vec<u32>, ScalarBuffer<u32>)
 
 impl Cache {
     pub fn new(plan: &Plan) -> Self {
-        let copies =
-            |at: usize| Copies::new(plan, at, plan.shape.paths[at].types.iter().map(|_| Values::new()).collect());
         Self {
-            paths: (0..plan.shape.paths.len()).map(copies).collect(),
+            paths: (0..plan.shape.paths.len()).map(|path| Copies::empty(plan, path)).collect(),
             facts: plan.shape.fact_types.iter().map(|ty| (!numbers::are_of(*ty)).then(Dictionary::default)).collect(),
+            unsettled: None,
+            doublings: 0,
         }
     }
 
     pub fn footprint(&self) -> usize {
         self.paths.iter().map(Copies::footprint).sum()
+    }
+
+    fn reset(&mut self, plan: &Plan) {
+        let Self { paths, facts, .. } = Self::new(plan);
+        (self.paths, self.facts) = (paths, facts);
+    }
+
+    /// Ends a step after which all shards have the same copies.
+    pub fn settle(&mut self) {
+        self.unsettled = Some(BTreeSet::new());
+    }
+
+    /// Ends a step that leaves some shards ahead of others. The next may be for either, so it forgets the copies in which they may
+    /// differ: those of the step's `edits`, and of all others since it was settled.
+    pub fn unsettle<'k>(&mut self, plan: &Plan, edits: impl Iterator<Item = (usize, &'k [u8])>) {
+        if let Some(keys) = &mut self.unsettled {
+            keys.extend(edits.map(|(path, key)| (path, key.to_vec())));
+        }
+        self.unsettled.take_if(|keys| keys.len() > UNSETTLED_KEYS_MAX.get());
+        match &self.unsettled {
+            Some(keys) => keys.iter().for_each(|(path, key)| self.paths[*path].invalidate(key, false)),
+            None => self.reset(plan),
+        }
     }
 
     /// Forgets the keys of a path, and of the paths that lead there.
@@ -148,17 +218,29 @@ impl Cache {
         }
     }
 
-    /// Forgets the paths whose slots are mostly of dropped copies, and the largest one if all take more than this.
-    pub fn trim(&mut self, plan: &Plan, bytes_max: usize) {
+    /// Forgets the paths whose slots are mostly of dropped copies. If it has outgrown its limit, it forgets its largest path, unless
+    /// replays have had to read much of that again, and there is room for more.
+    pub fn trim(&mut self, plan: &Plan, room: usize) {
         for path in 0..self.paths.len() {
-            if 2 * self.paths[path].dropped > self.paths[path].slots.len().max(1024) {
+            let leading = std::iter::successors(Some(path), |path| plan.shape.paths[*path].parent);
+            if 2 * self.paths[path].dropped > leading.map(|it| self.paths[it].slots.len()).sum::<usize>().max(1024) {
                 self.clear(plan, path);
+            } else if plan.terms[path].is_some() && self.paths[path].edited > WINDOW_VERSIONS_MAX {
+                self.paths[path] = Copies::empty(plan, path);
             }
         }
+        let bytes_max = FIRST_BYTES_MAX.get().saturating_mul(1 << self.doublings).min(room);
         if self.footprint() > bytes_max {
-            (0..self.paths.len()).max_by_key(|path| self.paths[*path].footprint()).inspect(|it| self.clear(plan, *it));
+            let largest =
+                (0..self.paths.len()).max_by_key(|path| self.paths[*path].footprint()).expect("it has a size");
+            let Copies { replayed, edited, slots, .. } = &self.paths[largest];
+            if bytes_max < room && 4 * replayed.saturating_sub(*edited) > slots.len() {
+                self.doublings += 1;
+                return self.trim(plan, room);
+            }
+            self.clear(plan, largest);
             if self.footprint() > bytes_max {
-                *self = Self::new(plan);
+                self.reset(plan);
             }
         }
     }
@@ -191,7 +273,6 @@ impl Cache {
         for (at, (values, fields)) in own.columns.iter_mut().zip(&fields).enumerate() {
             if is_valued[at] { values.set(types[at], slots, fields) } else { values.set_presence(slots, fields) }
         }
-        slots.iter().for_each(|slot| own.is_filled[*slot as usize] = true);
         own.widest = rows.iter().fold(own.widest, |widest, row| widest.max(row.len()));
 
         let key = |(at, fields): (usize, Vec<_>)| {

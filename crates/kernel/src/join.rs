@@ -64,7 +64,7 @@ impl Shards<'_> {
         }
         let concerned = chunk.sets.union(sides.iter().flat_map(|side| used.iter().map(|set| set + side.offset)));
         let cache = &mut *self.cache.borrow_mut();
-        cache.trim(self.plan, self.cache_bytes_max);
+        cache.trim(self.plan, self.cache_room);
         // The edited path's copies are known without the paths that lead to it.
         let is_edited = |path| chunk.edited.is_some_and(|edited| edited.path == path);
         let mut is_needed: Vec<bool> = interests.paths.iter().map(|it| it.readers.overlaps(&concerned)).collect();
@@ -90,7 +90,7 @@ impl Shards<'_> {
                 }
             };
             of_sides.dedup();
-            of_sides.iter().for_each(|slots| self.fill_missing(cache, at, slots, chunk.shards));
+            of_sides.iter().for_each(|slots| self.fill_missing(cache, at, slots, chunk));
             let of_sides = Vec::from_iter(of_sides.into_iter().map(Rc::new));
             sides.iter_mut().zip(of_sides.iter().cycle()).for_each(|(side, slots)| side.slots[at] = slots.clone());
         }
@@ -137,20 +137,16 @@ impl Shards<'_> {
         spare.chunks(used.len()).map(of_side).collect()
     }
 
-    /// Reads the copies that the cache lacks. `slots` and `shards` have that of each fact.
-    fn fill_missing(&self, cache: &mut Cache, path: usize, slots: &[u32], shards: &[Vnode]) {
+    /// Reads the copies that the cache lacks. `slots` has that of each fact.
+    fn fill_missing(&self, cache: &mut Cache, path: usize, slots: &[u32], chunk: &Chunk) {
         let (own, mut missing, mut stored) = (&mut cache.paths[path], Vec::new(), StoredKeys::default());
-        for (slot, shard) in slots.iter().zip(shards) {
-            if !own.is_filled[*slot as usize] {
-                own.is_filled[*slot as usize] = true;
-                missing.push(*slot);
-                let has_key = self.plan.terms[path].is_none();
-                stored.push(self.numbers[path], *shard, |key| {
-                    if has_key {
-                        own.slots.write_key(*slot, key)
-                    }
-                });
-            }
+        for fact in own.claim_empty(slots, chunk.edited.is_some()) {
+            missing.push(slots[fact]);
+            stored.push(self.numbers[path], chunk.shards[fact], |key| {
+                if self.plan.terms[path].is_none() {
+                    own.slots.write_key(slots[fact], key);
+                }
+            });
         }
         if !missing.is_empty() {
             cache.fill(self.plan, path, &missing, &Vec::from_iter(copies_of(&self.copies, &stored.hashed())));

@@ -284,14 +284,16 @@ impl Operator for Kernel {
                 out,
             )?;
         }
-        let cache_bytes_max = shards.cache_bytes_max;
+        let cache_room = shards.cache_room;
         drop(shards);
         let cache = self.cache.get_mut();
-        // Until a later step, some shards are ahead of others, and their copies differ.
-        if !records.is_empty() && out.has_backlog() {
-            *cache = Cache::new(&self.plan);
+        if !out.has_backlog() {
+            cache.settle();
+        } else if !records.is_empty() {
+            let edits = records.iter().filter(|record| record.bytes[0] == tag::EDIT);
+            cache.unsettle(&self.plan, edits.map(|it| (Update::path(it.bytes), Update::read(it.vnode, it.bytes).key)));
         }
-        cache.trim(&self.plan, cache_bytes_max);
+        cache.trim(&self.plan, cache_room);
         context.tables.hold_cache(cache.footprint());
         Ok(())
     }

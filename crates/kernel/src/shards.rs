@@ -17,9 +17,6 @@ use crate::message::{Update, tag};
 use crate::registry::PlanChange;
 use crate::store::Store;
 
-/// The size that a kernel's cache may reach while memory is plentiful.
-const CACHE_BYTES_MAX: Size = Size::new(16 << 20);
-
 /// Those of [`Segments`]. A leaf is read from disk as a whole, and a segment is merged within one step.
 const LEAF_BYTES: Size = Size::new(2048);
 const SEGMENT_BYTES_MAX: Size = Size::new(512 << 10);
@@ -58,8 +55,8 @@ pub struct Shards<'a> {
     pub copies: Map<'a>,
     pub referrers: Referrers<'a>,
     pub cache: &'a RefCell<Cache>,
-    /// The cache is dropped once it is larger than this.
-    pub cache_bytes_max: usize,
+    /// The most memory that the cache may take.
+    pub cache_room: usize,
     pub have_spilled: bool,
 }
 
@@ -191,12 +188,11 @@ impl Referrers<'_> {
 
 impl<'a> Shards<'a> {
     pub fn open(plan: &'a Plan, numbers: &'a [u64], cache: &'a RefCell<Cache>, tables: Tables<'a>) -> Self {
-        let cache_bytes_max = CACHE_BYTES_MAX.get().min(tables.cache_room());
         Self {
             plan,
             numbers,
             cache,
-            cache_bytes_max,
+            cache_room: tables.cache_room(),
             have_spilled: tables.have_spilled(),
             stored: IndexedFacts::open(plan, numbers, tables),
             copies: tables.map(slot::COPIES),

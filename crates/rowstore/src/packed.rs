@@ -301,9 +301,17 @@ impl<'a> PageRows<'a> {
         }
     }
 
-    /// The field of the row codec that a number stands for.
+    /// The rest of the page from the string that a number stands for. It begins with the string's length, which is not read yet.
     #[inline(always)]
     pub fn string(self, number: usize) -> &'a [u8] {
-        varint::take_bytes(&mut &self.bytes[self.strings + number..]).expect("a whole field was stored")
+        let rest = &self.bytes[self.strings + number..];
+        freshet_state::prefetch(rest.as_ptr());
+        rest
     }
+}
+
+/// The field of the row codec at the start of a [string](PageRows::string).
+#[inline(always)]
+pub fn field_of(mut string: &[u8]) -> &[u8] {
+    varint::take_bytes(&mut string).expect("a whole field was stored")
 }

@@ -9,7 +9,7 @@ use freshet_plan::Type;
 use freshet_rows::{Codec, Field};
 
 use crate::numbers;
-use crate::packed::{Column, NULL_FIELD, PackedPage};
+use crate::packed::{Column, NULL_FIELD, PackedPage, field_of};
 
 /// A scan asks for the memory of the rows so far ahead, and for their pages' headers twice as early.
 const AHEAD_ROWS: usize = 32;
@@ -49,7 +49,7 @@ enum Sink<'a> {
         is_null: Vec<bool>,
         is_float: bool,
     },
-    /// The first field is NULL.
+    /// The first field is NULL, and the others are still [strings](crate::packed::PageRows::string).
     Fields {
         fields: Vec<&'a [u8]>,
         positions: Vec<u32>,
@@ -139,7 +139,10 @@ impl<'a> PackedRows<'a> {
                 let valid = BooleanBuffer::collect_bool(is_null.len(), |row| !is_null[row]);
                 Scanned::Array(numbers::column(ty, values, (!is_null.is_empty()).then(|| NullBuffer::new(valid))))
             }
-            Sink::Fields { fields, positions } => Scanned::Fields(fields, positions),
+            Sink::Fields { mut fields, positions } => {
+                fields[1..].iter_mut().for_each(|string| *string = field_of(string));
+                Scanned::Fields(fields, positions)
+            }
             Sink::Mixed => {
                 Scanned::Array(Codec::rows(&[ty]).decode(self.fields(column, ty, &mut Vec::new())).remove(0))
             }
@@ -160,7 +163,7 @@ impl<'a> PackedRows<'a> {
             rows.read(column, places, &mut spaces, |space, number, is_null| {
                 fields.push(match column.restore(number, is_float) {
                     _ if is_null => NULL_FIELD,
-                    _ if column.has_strings() => rows.string(number as usize),
+                    _ if column.has_strings() => field_of(rows.string(number as usize)),
                     number => {
                         let len;
                         (*space, len) = match is_float {

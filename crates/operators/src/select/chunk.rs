@@ -7,12 +7,12 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute::take;
-use arrow::datatypes::UInt32Type;
+use arrow::datatypes::{Int32Type, UInt32Type};
 use freshet_rows::Batch;
 use freshet_scalar::RowFailure;
 
 use super::gather::{bitmap_of_comparison, bounds, gather};
-use super::terms::{Arrays, Compiled, CompiledTerms, Split};
+use super::terms::{Arrays, Compiled, CompiledTerms, LASTING_VALUES_MAX, Labels, Split};
 use super::{Coding, Column, Dictionary, Evaluated, Memo, Term};
 use crate::Errors;
 use crate::aggregate::Groups;
@@ -178,6 +178,12 @@ impl<'a> Chunk<'a> {
             return Column::new(compared, None);
         }
         let sources = self.sources(term);
+        let may_last = |source: Source| source.positions.is_some() && source.values.len() <= LASTING_VALUES_MAX.get();
+        if let Some(labels) = term.labels.as_ref().filter(|_| !sources.clone().all(may_last))
+            && let Some(column) = self.label(labels)
+        {
+            return column;
+        }
         // The columns of one lookup may have the very same positions.
         if let Some(first) = sources.clone().next().and_then(|first| first.positions)
             && sources.clone().skip(1).all(|other| other.positions.is_some_and(|other| other.ptr_eq(first)))
@@ -198,6 +204,14 @@ impl<'a> Chunk<'a> {
             None => values.clone(),
         };
         Column::new(term.evaluate(&sources.map(plain).collect::<Arrays>(), self.len()), None)
+    }
+
+    /// `None` if a condition fails in any row.
+    fn label(&self, Labels { branch, values }: &Labels) -> Option<Column> {
+        let branch = Some(self.column(*branch)).filter(|it| !it.fails())?;
+        let of_value = Positions::from(branch.values.array.as_primitive::<Int32Type>().values().inner().clone());
+        let positions = branch.positions().map_or_else(|| of_value.clone(), |rows| gathered(&of_value, rows));
+        Some(Column::new(Evaluated::new((values.clone(), Vec::new())), Some(positions)))
     }
 
     /// `None` if a side fails in any row.

@@ -96,6 +96,10 @@ impl Selector {
 
     /// Returns whether enough has been gathered.
     pub fn gather(&mut self, batch: &Batch) -> bool {
+        let is_concerned = |column: &usize| !batch.columns[*column].data_type().is_null();
+        if self.concerns.is_some() && !self.read[self.width..].iter().any(is_concerned) {
+            return false;
+        }
         let columns: Vec<ArrayRef> = self.read.iter().map(|column| batch.columns[*column].clone()).collect();
         for column in &columns[..self.width] {
             let dictionary = column.as_dictionary_opt::<UInt32Type>();

@@ -5,7 +5,8 @@ use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Weak};
 
 use arrow::array::{Array, ArrayRef};
-use freshet_plan::{Comparison, Expr, ExprKind, Function, Type};
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
+use freshet_rows::array_of;
 use freshet_scalar::Program;
 use indexmap::IndexSet;
 use smallvec::SmallVec;
@@ -13,13 +14,16 @@ use smallvec::SmallVec;
 use super::{Coding, Dictionary, Evaluated, Memo};
 
 /// A kernel keeps a column's dictionary from one epoch to the next if it has no more values than this.
-const LASTING_VALUES_MAX: Size = Size::new(1024);
+pub(super) const LASTING_VALUES_MAX: Size = Size::new(1024);
 /// Starting an evaluation costs about as much as this many rows do.
 const EVALUATION_ROWS: usize = 48;
 /// No budget counts what a term keeps between stages, so that is at most this large, with its inputs.
 const LASTING_BYTES_MAX: usize = 128 * 1024;
 /// So few combinations of values are compared with those of the last chunk.
 const REMEMBERED_COMBINATIONS_MAX: usize = 4;
+
+/// No label of [`Labels`] is longer, so a chunk has room for one in each row.
+const LABEL_BYTES_MAX: usize = 64;
 
 /// The positions of a term's inputs among the columns that the node reads.
 pub(super) type Inputs = SmallVec<[u32; 4]>;
@@ -41,6 +45,7 @@ impl Terms {
     /// The input columns that any of them reads, and each term compiled over just those.
     pub(super) fn compile(&mut self) -> (Vec<usize>, CompiledTerms) {
         let mut splits = Vec::from_iter(self.0.clone().iter().map(|expr| self.split(expr))).into_iter();
+        let mut labels = Vec::from_iter(self.0.clone().iter().map(|expr| self.labels(expr))).into_iter();
         let read: IndexSet<usize> = self.0.iter().flat_map(Expr::columns).collect();
         let compile = |expr: &Expr| {
             let columns = expr.columns();
@@ -49,6 +54,7 @@ impl Terms {
                 program: expr.as_column().is_none().then(program),
                 inputs: columns.iter().filter_map(|column| Some(read.get_index_of(column)? as u32)).collect(),
                 split: splits.next().flatten(),
+                labels: labels.next().flatten(),
                 last: RefCell::default(),
                 spent: Cell::default(),
                 dictionaries: Memo::default(),
@@ -57,6 +63,22 @@ impl Terms {
         };
         let (terms, (grown, combinations)) = (self.0.iter().map(compile).collect(), Default::default());
         (read.into_iter().collect(), CompiledTerms { terms, grown, combinations })
+    }
+
+    /// Makes a term of the number of the branch that a `CASE` takes, if all its results are constant texts.
+    fn labels(&mut self, expr: &Expr) -> Option<Box<Labels>> {
+        let (ExprKind::Call(Function::Case, args), Type::Text) = (&expr.kind, expr.ty) else { return None };
+        let (mut numbered, mut values) = (args.clone(), Vec::new());
+        for at in (1..args.len()).step_by(2).chain([args.len() - 1]) {
+            numbered[at] = Expr::literal(Value::Int(values.len() as i64), Type::Int4);
+            values.push(match &args[at].kind {
+                ExprKind::Literal(Value::Text(text)) if text.len() > LABEL_BYTES_MAX => return None,
+                ExprKind::Literal(value) => value,
+                _ => return None,
+            });
+        }
+        let branch = self.add(&Expr::call(Function::Case, numbered, Type::Int4));
+        Some(Box::new(Labels { branch, values: array_of(Type::Text, values) }))
     }
 
     /// Makes terms of the sides of a comparison between columns, such as a time and a sliding window's bound.
@@ -89,11 +111,19 @@ pub(super) struct Split {
     pub holds: Option<[bool; 3]>,
 }
 
+/// A quicker way to the result of a `CASE` that only picks a label. No text is then copied or hashed for any row.
+pub(super) struct Labels {
+    /// The position of each row's label among the values.
+    pub branch: Term,
+    pub values: ArrayRef,
+}
+
 pub(super) struct Compiled {
     /// A plain column has none.
     program: Option<Program>,
     pub inputs: Inputs,
     pub split: Option<Box<Split>>,
+    pub labels: Option<Box<Labels>>,
     /// The last small dictionaries that it was evaluated for, and the results.
     last: RefCell<Option<(Arrays, Arc<Evaluated>)>>,
     /// The last dictionary that it has met, and what the rows with that one have cost. A bare address could be reused.
