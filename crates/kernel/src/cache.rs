@@ -15,8 +15,9 @@ use freshet_rowstore::{Scanned, numbers, split, unread};
 
 use crate::interner::Interner;
 use crate::kernel::Plan;
+use crate::narrow::{Narrow, grow};
 use crate::slots::Slots;
-use crate::values::{Dictionary, Values, decode, gather, grow};
+use crate::values::{Dictionary, Values, decode, gather};
 
 /// The size that a cache may reach before it has shown that replays need more.
 const FIRST_BYTES_MAX: Size = Size::new(4 << 20);
@@ -49,7 +50,7 @@ pub struct Copies {
     pub widest: usize,
     pub columns: Vec<Values>,
     /// For each of the path's children, the slot that each slot refers to.
-    pub links: Vec<Vec<u32>>,
+    pub links: Vec<Narrow>,
     /// Scratch space with a zero for each slot.
     positions: Vec<u32>,
 }
@@ -73,7 +74,7 @@ impl Copies {
             edited: 0,
             widest: 0,
             columns,
-            links: vec![Vec::new(); plan.shape.paths[path].children.len()],
+            links: plan.shape.paths[path].children.iter().map(|_| Narrow::default()).collect(),
             positions: Vec::new(),
         };
         this.grow();
@@ -89,7 +90,7 @@ impl Copies {
         let len = self.slots.len();
         grow(&mut self.states, len, State::Empty);
         self.columns.iter_mut().for_each(|values| values.grow(len));
-        self.links.iter_mut().for_each(|links| grow(links, len, 0));
+        self.links.iter_mut().for_each(|links| links.grow(len));
     }
 
     /// So many slots that no key leads to.
@@ -145,9 +146,9 @@ impl Copies {
     }
 
     fn footprint(&self) -> usize {
-        let words = self.links.iter().chain([&self.positions, &self.spares]).map(Vec::capacity).sum::<usize>();
-        let values = self.columns.iter().map(Values::footprint).sum::<usize>();
-        self.slots.footprint() + self.states.capacity() + 4 * words + values
+        let values = self.columns.iter().map(Values::footprint).chain(self.links.iter().map(Narrow::footprint));
+        let words = self.positions.capacity() + self.spares.capacity();
+        self.slots.footprint() + self.states.capacity() + 4 * words + values.sum::<usize>()
     }
 }
 
@@ -286,7 +287,7 @@ impl Cache {
         let keys = Vec::from_iter(fields.into_iter().enumerate().map(key));
         for (at, child) in children.iter().enumerate() {
             let referred = self.referred_slots(plan, *child, &keys, rows.len());
-            slots.iter().zip(referred).for_each(|(slot, to)| self.paths[path].links[at][*slot as usize] = to);
+            self.paths[path].links[at].set(slots, referred.iter().map(|slot| u64::from(*slot)));
         }
     }
 }

@@ -86,7 +86,9 @@ impl Shards<'_> {
                 (_, Some(parent)) => {
                     let link = shape.paths[parent].children.partition_point(|child| *child < at);
                     let of_parent = sides.chunk_by(|a, b| Rc::ptr_eq(&a.slots[parent], &b.slots[parent]));
-                    of_parent.map(|it| gather(&cache.paths[parent].links[link], &it[0].slots[parent])).collect()
+                    of_parent
+                        .map(|it| cache.paths[parent].links[link].gather(&it[0].slots[parent], |slot| slot as u32))
+                        .collect()
                 }
             };
             of_sides.dedup();

@@ -132,11 +132,9 @@ impl Shards<'_> {
     }
 
     fn append(&mut self, shard: Vnode, block: Block, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (ids, rows) = block.rows();
-        let roots: Vec<usize> = self.plan.shape.roots().collect();
-        let columns = self.plan.decode(&rows, &roots);
         self.stored.facts.blocks().append(shard, block);
-        roots.iter().for_each(|path| self.stored.index_block(*path, (shard, block.number), &ids, &columns, 1));
+        self.stored.index_part(&Vec::from_iter(self.plan.shape.roots()), shard, &[block.number], 1);
+        let (_, rows) = block.rows();
         let (shards, concerns) = (&vec![shard; rows.len()], &vec![0; rows.len()]);
         let sets = &ReaderSets::repeat(&self.plan.interests.running, 1);
         self.join(&Chunk { facts: &rows, shards, concerns, sets, edited: None }, out)

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use freshet_plan::{Expr, ExprKind, Function, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{Codec, Distinct, Rows, varint};
-use freshet_rowstore::unread;
+use freshet_rowstore::{RowId, unread};
 use freshet_scalar::Program;
 use freshet_state::Key;
 
@@ -128,6 +128,35 @@ impl DistinctKeys {
     /// The keys under which a path with this number stores something for the [valid](Self::valid) pairs.
     pub fn stored(&self, number: u64) -> StoredKeys {
         StoredKeys::new(number, self.valid().map(|(_, shard, key)| (shard, key)))
+    }
+}
+
+/// The ids of some facts of one shard, by key.
+pub struct Lists {
+    pub keys: DistinctKeys,
+    ids: Vec<RowId>,
+    /// Where the ids of each key end.
+    ends: Vec<usize>,
+}
+
+impl Lists {
+    /// It is a counting sort, so each key's ids keep their order.
+    pub fn of(key: &KeyProgram, shard: Vnode, ids: &[RowId], columns: &[ArrayRef]) -> Self {
+        let keys = key.distinct(columns, &vec![shard; ids.len()]);
+        let (mut ends, mut sorted) = (vec![0; keys.shards.len() + 1], vec![RowId(0); ids.len()]);
+        keys.of_row.iter().for_each(|key| ends[*key as usize + 1] += 1);
+        (1..ends.len()).for_each(|key| ends[key] += ends[key - 1]);
+        for (key, id) in keys.of_row.iter().zip(ids) {
+            sorted[ends[*key as usize]] = *id;
+            ends[*key as usize] += 1;
+        }
+        Self { keys, ids: sorted, ends }
+    }
+
+    /// Each [valid](DistinctKeys::valid) key, with its ids.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[RowId])> {
+        let start = |at: usize| at.checked_sub(1).map_or(0, |before| self.ends[before]);
+        self.keys.valid().map(move |(at, _, key)| (key, &self.ids[start(at)..self.ends[at]]))
     }
 }
 

@@ -13,6 +13,7 @@ mod join;
 mod kernel;
 mod keys;
 mod message;
+mod narrow;
 mod readers;
 mod registry;
 mod replay;

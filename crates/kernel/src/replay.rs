@@ -37,7 +37,7 @@ impl Referrers<'_> {
     /// The facts that reach those of the edited copies that concern anybody.
     fn find_facts(
         &mut self,
-        IndexedFacts { segments, postings, .. }: &mut IndexedFacts,
+        facts: &mut IndexedFacts,
         mut path: usize,
         edits: &[Update],
         sets: &ReaderSets,
@@ -65,6 +65,8 @@ impl Referrers<'_> {
         for keys in Vec::from_iter(stored.iter()).chunk_by(|a, b| a.0 == b.0) {
             let (shard, concerns) = (keys[0].0, concerns.split_off(..keys.len()).expect("each key has its concern"));
             let (number, keys) = (self.numbers[path], Vec::from_iter(keys.iter().map(|(_, key)| *key)));
+            facts.file_waiting(path, shard);
+            let IndexedFacts { segments, postings, .. } = facts;
             let bytes = segments.visit(IndexOf(shard, number), &keys, |key, id| {
                 if id >= from {
                     found.push(Found { id, shard, concern: concerns[key] });

@@ -12,7 +12,7 @@ use freshet_state::{Bag, Key, Map, PREFETCH_KEYS, Tables};
 
 use crate::cache::Cache;
 use crate::kernel::Plan;
-use crate::keys::StoredKeys;
+use crate::keys::{Lists, StoredKeys};
 use crate::message::{Update, tag};
 use crate::registry::PlanChange;
 use crate::store::Store;
@@ -20,6 +20,12 @@ use crate::store::Store;
 /// Those of [`Segments`]. A leaf is read from disk as a whole, and a segment is merged within one step.
 const LEAF_BYTES: Size = Size::new(2048);
 const SEGMENT_BYTES_MAX: Size = Size::new(512 << 10);
+
+/// Unless an edit needs them sooner, blocks are filed in a segment once they weigh this much. A block weighs as much as its facts
+/// do in the row codec, and so much more for itself and for each of those.
+const WAITING_WEIGHT_MAX: Size = Size::new(6 << 20);
+const BLOCK_WEIGHT: usize = 2048;
+const FACT_WEIGHT: usize = 32;
 
 /// The kernel and its facts share one node's tables. Each table is written by only one of the two, so it sees its epochs in
 /// order.
@@ -84,50 +90,50 @@ impl<'a> IndexedFacts<'a> {
     /// Adds the facts of a [part](Store::parts) to the indexes of these paths, or removes those of a block if `sign` is -1.
     /// Returns how many they are, and their size.
     pub fn index_part(&mut self, paths: &[usize], shard: Vnode, part: &[u64], sign: i64) -> (usize, usize) {
-        let mut is_done = |path: &usize| sign < 0 && self.segments.remove(IndexOf(shard, self.numbers[*path]), part[0]);
-        let paths: &Vec<usize> = &paths.iter().copied().filter(|path| !is_done(path)).collect();
+        let mut is_done = |path: usize| sign < 0 && self.segments.remove(IndexOf(shard, self.numbers[path]), part[0]);
+        let (mut paths, mut waiting) =
+            (Vec::from_iter(paths.iter().copied().filter(|path| !is_done(*path))), Vec::new());
+        if self.plan.append_only && sign > 0 {
+            (paths, waiting) = paths.into_iter().partition(|path| self.plan.terms[*path].is_some());
+        }
         let (ids, rows) = self.facts.part(shard, part);
-        let (columns, bytes) = (self.plan.decode(&rows, paths), rows.bytes());
-        for &path in paths {
-            if self.plan.append_only {
-                self.index_block(path, (shard, part[0]), &ids, &columns, sign);
-            } else {
+        let (columns, bytes) = (self.plan.decode(&rows, &paths), rows.bytes());
+        for path in paths {
+            if !self.plan.append_only {
                 self.index_changes(path, &Vec::from_iter(ids.iter().map(|id| (shard, *id, Presence::Came))), &columns);
+            } else if let Some(term) = &self.plan.terms[path] {
+                let (terms, key) =
+                    (term.each(&columns, ids.len()), StoredKeys::new(self.numbers[path], [(shard, &[][..])]));
+                let rows = ids.iter().enumerate().filter_map(|(at, id)| Some((terms.ordinal(at)?, *id)));
+                self.ranges.add(key.hashed()[0], &mut rows.collect::<Vec<_>>(), sign);
+            } else {
+                let lists = Lists::of(&self.plan.keys[path], shard, &ids, &columns);
+                let stored = lists.keys.stored(self.numbers[path]);
+                stored
+                    .hashed()
+                    .into_iter()
+                    .zip(lists.iter())
+                    .for_each(|(key, (_, ids))| self.postings.add(key, ids, sign));
+            }
+        }
+        for path in waiting {
+            let weight = BLOCK_WEIGHT + FACT_WEIGHT * ids.len() + bytes;
+            if self.segments.add(IndexOf(shard, self.numbers[path]), part[0], weight) >= WAITING_WEIGHT_MAX.get() {
+                self.file_waiting(path, shard);
             }
         }
         (ids.len(), bytes)
     }
 
-    /// Adds one block of appended facts to a path's index if `sign` is 1. If that is -1, it removes one that is in no segment.
-    pub fn index_block(
-        &mut self,
-        path: usize,
-        (shard, block): (Vnode, u64),
-        ids: &[RowId],
-        columns: &[ArrayRef],
-        sign: i64,
-    ) {
-        if let Some(term) = &self.plan.terms[path] {
-            let (terms, key) = (term.each(columns, ids.len()), StoredKeys::new(self.numbers[path], [(shard, &[][..])]));
-            let rows = ids.iter().enumerate().filter_map(|(at, id)| Some((terms.ordinal(at)?, *id)));
-            return self.ranges.add(key.hashed()[0], &mut rows.collect::<Vec<_>>(), sign);
+    /// Makes a segment of the blocks that wait for a path's index.
+    pub fn file_waiting(&mut self, path: usize, shard: Vnode) {
+        let index = IndexOf(shard, self.numbers[path]);
+        let blocks = self.segments.waiting(index);
+        if !blocks.is_empty() {
+            let (ids, rows) = self.facts.part(shard, &blocks);
+            let lists = Lists::of(&self.plan.keys[path], shard, &ids, &self.plan.decode(&rows, &[path]));
+            self.segments.file(index, lists.iter());
         }
-        // A counting sort by key, after which `ends` has the end of each key's ids.
-        let distinct = self.plan.keys[path].distinct(columns, &vec![shard; ids.len()]);
-        let (mut ends, mut sorted) = (vec![0; distinct.shards.len() + 1], vec![RowId(0); ids.len()]);
-        distinct.of_row.iter().for_each(|key| ends[*key as usize + 1] += 1);
-        (1..ends.len()).for_each(|key| ends[key] += ends[key - 1]);
-        for (key, id) in distinct.of_row.iter().zip(ids) {
-            sorted[ends[*key as usize]] = *id;
-            ends[*key as usize] += 1;
-        }
-        let ids_of = |at: usize| &sorted[at.checked_sub(1).map_or(0, |before| ends[before])..ends[at]];
-        let lists = distinct.valid().map(|(at, _, key)| (key, ids_of(at)));
-        if sign > 0 {
-            return self.segments.add(IndexOf(shard, self.numbers[path]), block, lists);
-        }
-        let stored = distinct.stored(self.numbers[path]);
-        stored.hashed().into_iter().zip(lists).for_each(|(key, (_, ids))| self.postings.add(key, ids, sign));
     }
 
     /// Brings a path's index up to date with facts that have come or gone one by one.

@@ -38,9 +38,10 @@ impl<'a> Store<'a> {
         }
     }
 
+    /// Several blocks may be read as one part.
     pub fn part(&self, shard: Vnode, part: &[u64]) -> (Vec<RowId>, Rows<'_>) {
         match self {
-            Self::Appended(blocks) => blocks.rows(shard, part[0]),
+            Self::Appended(blocks) => blocks.rows_of_all(shard, part),
             Self::Hashed(pages) => {
                 let (ids, rows) = pages.rows(shard, part).into_iter().unzip();
                 (ids, Rows::Plain(rows))

@@ -122,6 +122,11 @@ impl Blocks<'_> {
         with_ids(self.pages(vnode, block))
     }
 
+    /// As [`Blocks::rows`], for one block after another.
+    pub fn rows_of_all(&self, vnode: Vnode, blocks: &[u64]) -> (Vec<RowId>, Rows<'_>) {
+        with_ids(blocks.iter().flat_map(|block| self.pages(vnode, *block)))
+    }
+
     /// The time that a block was written with, if it is here.
     pub fn time(&self, vnode: Vnode, block: u64) -> Option<Timestamp> {
         self.pages(vnode, block).next().map(|(_, page)| PackedPage(page).time())

@@ -1,8 +1,9 @@
 //! The ids of the appended rows that have each value of a key.
 //!
-//! Each block gets a *segment*: its keys in order, in [leaves](crate::leaf) that never change. Small segments are merged, so a key
-//! is stored once for many blocks, and its ids lie end to end. A search for many keys walks along each segment once. A block that
-//! goes is only struck from its segment's list, until most of that segment's blocks have gone.
+//! New blocks *wait* until they are many, or until a search needs them. Then they get a *segment*: their keys in order, in
+//! [leaves](crate::leaf) that never change. Small segments are merged, so a key is stored once for many blocks, and its ids lie
+//! end to end. A search for many keys walks along each segment once. A block that goes is only struck from its segment's list,
+//! until most of that segment's blocks have gone.
 
 use std::ops::Range;
 
@@ -35,13 +36,16 @@ pub struct IndexOf(pub Vnode, pub u64);
 struct Directory {
     segments: Vec<Segment>,
     next_number: u64,
+    waiting: BlockSet,
+    /// The sum of the weights of the blocks that have begun to wait since none did.
+    waiting_weight: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Segment {
     number: u64,
-    /// The numbers of its blocks that have not gone, in order, and how many blocks it was made with.
-    blocks: Vec<Range<u64>>,
+    /// Its blocks that have not gone, and how many blocks it was made with.
+    blocks: BlockSet,
     first_blocks: u64,
     /// None of its ids is less.
     base: u64,
@@ -49,6 +53,10 @@ struct Segment {
     /// For each leaf, the distance of its first rank from that of the leaf before.
     gaps: Vec<u64>,
 }
+
+/// The numbers of some blocks, as ascending ranges that do not touch.
+#[derive(Default, Serialize, Deserialize)]
+struct BlockSet(Vec<Range<u64>>);
 
 impl IndexOf {
     /// The key of its directory, or of a segment's leaf.
@@ -60,18 +68,35 @@ impl IndexOf {
     }
 }
 
-fn count(blocks: &[Range<u64>]) -> u64 {
-    blocks.iter().map(|range| range.end - range.start).sum()
-}
+impl BlockSet {
+    fn of(ranges: impl Iterator<Item = Range<u64>>) -> Self {
+        let mut ranges = Vec::from_iter(ranges);
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, kept| (kept.end == next.start).then(|| kept.end = next.end).is_some());
+        Self(ranges)
+    }
 
-impl Segment {
+    fn len(&self) -> u64 {
+        self.0.iter().map(|range| range.end - range.start).sum()
+    }
+
     /// The position of the range that has a block.
     #[inline]
     fn place_of(&self, block: u64) -> Option<usize> {
-        let at = self.blocks.partition_point(|range| range.end <= block);
-        self.blocks.get(at).is_some_and(|range| range.start <= block).then_some(at)
+        let at = self.0.partition_point(|range| range.end <= block);
+        self.0.get(at).is_some_and(|range| range.start <= block).then_some(at)
     }
 
+    /// Returns whether it had the block.
+    fn remove(&mut self, block: u64) -> bool {
+        let Some(at) = self.place_of(block) else { return false };
+        let rests = [self.0[at].start..block, block + 1..self.0[at].end];
+        self.0.splice(at..=at, rests.into_iter().filter(|range| !range.is_empty()));
+        true
+    }
+}
+
+impl Segment {
     fn first_ranks(&self) -> Vec<u64> {
         let add = |rank: &mut u64, gap: &u64| Some((*rank += gap, *rank).1);
         self.gaps.iter().scan(0, add).collect()
@@ -83,11 +108,11 @@ impl Segment {
         if is_whole {
             return entry.visit(self.base, visit);
         }
-        entry.visit(self.base, |id| self.place_of(id.0 >> BLOCK_ID_BITS).into_iter().for_each(|_| visit(id)));
+        entry.visit(self.base, |id| self.blocks.place_of(id.0 >> BLOCK_ID_BITS).into_iter().for_each(|_| visit(id)));
     }
 
     fn is_whole(&self) -> bool {
-        count(&self.blocks) == self.first_blocks
+        self.blocks.len() == self.first_blocks
     }
 }
 
@@ -99,7 +124,7 @@ impl Segments<'_> {
 
     fn store(&mut self, index: IndexOf, directory: &Directory) {
         let name = index.name(None);
-        match directory.segments.is_empty() {
+        match directory.segments.is_empty() && directory.waiting.0.is_empty() {
             true => self.map.remove(Key::new(index.0, &name)),
             false => self.map.put(Key::new(index.0, &name), &postcard::to_stdvec(directory).expect("it is plain data")),
         }
@@ -122,14 +147,14 @@ impl Segments<'_> {
     fn write(
         &mut self,
         (index, next_number): (IndexOf, &mut u64),
-        blocks: Vec<Range<u64>>,
+        blocks: BlockSet,
         write: impl FnOnce(&Self, &mut Writer),
     ) -> Segment {
-        let (number, base) = (std::mem::replace(next_number, *next_number + 1), blocks[0].start << BLOCK_ID_BITS);
+        let (number, base) = (std::mem::replace(next_number, *next_number + 1), blocks.0[0].start << BLOCK_ID_BITS);
         let mut writer = Writer::new(base, self.leaf_bytes);
         write(self, &mut writer);
         let (mut segment, mut last) =
-            (Segment { number, first_blocks: count(&blocks), blocks, base, bytes: 0, gaps: Vec::new() }, 0);
+            (Segment { number, first_blocks: blocks.len(), blocks, base, bytes: 0, gaps: Vec::new() }, 0);
         for (at, (first_rank, leaf)) in writer.finish().into_iter().enumerate() {
             self.map.put(Key::new(index.0, &index.name(Some((number, at)))), &leaf);
             segment.gaps.push(first_rank - std::mem::replace(&mut last, first_rank));
@@ -141,9 +166,7 @@ impl Segments<'_> {
     /// Replaces some segments by one, without the ids of the blocks that have gone.
     fn merge(&mut self, index: IndexOf, directory: &mut Directory, merged: Range<usize>) {
         let old = Vec::from_iter(directory.segments.drain(merged.clone()));
-        let mut blocks = Vec::from_iter(old.iter().flat_map(|segment| segment.blocks.iter().cloned()));
-        blocks.sort_unstable_by_key(|range| range.start);
-        blocks.dedup_by(|next, kept| (kept.end == next.start).then(|| kept.end = next.end).is_some());
+        let blocks = BlockSet::of(old.iter().flat_map(|segment| segment.blocks.0.iter().cloned()));
         let new = self.write((index, &mut directory.next_number), blocks, |this, writer| {
             let (mut leaves, mut entries, mut ids) = (Vec::new(), Vec::new(), Vec::new());
             for segment in &old {
@@ -179,15 +202,30 @@ impl Segments<'_> {
         directory.segments.insert(merged.start, new);
     }
 
-    /// Adds a block that the index does not have: each of its keys once, with that key's ids in order.
-    pub fn add<'k>(&mut self, index: IndexOf, block: u64, lists: impl Iterator<Item = (&'k [u8], &'k [RowId])>) {
+    /// Has a block wait that the index does not have. Returns the weight of all that have waited since none did.
+    pub fn add(&mut self, index: IndexOf, block: u64, weight: usize) -> usize {
+        let mut directory = self.directory(index);
+        directory.waiting = BlockSet::of(directory.waiting.0.into_iter().chain(Some(block..block + 1)));
+        directory.waiting_weight += weight;
+        self.store(index, &directory);
+        directory.waiting_weight
+    }
+
+    /// The numbers of the blocks that wait, in order.
+    pub fn waiting(&self, index: IndexOf) -> Vec<u64> {
+        self.directory(index).waiting.0.into_iter().flatten().collect()
+    }
+
+    /// Makes a segment of the blocks that wait. There must be some. `lists` has each of their keys once, with its ids in order.
+    pub fn file<'k>(&mut self, index: IndexOf, lists: impl Iterator<Item = (&'k [u8], &'k [RowId])>) {
         let (mut directory, lists) = (self.directory(index), Vec::from_iter(lists));
         let mut order = Vec::from_iter(lists.iter().enumerate().map(|(at, (key, _))| (rank(key), at)));
         order.sort_unstable_by_key(|(rank, _)| *rank);
-        let new =
-            self.write((index, &mut directory.next_number), Vec::from_iter(Some(block..block + 1)), |_, writer| {
-                order.into_iter().for_each(|(rank, at)| writer.push(rank, lists[at].0, lists[at].1));
-            });
+        let blocks = std::mem::take(&mut directory.waiting);
+        directory.waiting_weight = 0;
+        let new = self.write((index, &mut directory.next_number), blocks, |_, writer| {
+            order.into_iter().for_each(|(rank, at)| writer.push(rank, lists[at].0, lists[at].1));
+        });
         directory.segments.push(new);
         // The most of the newest segments are merged of which none is over half of the result.
         let (len, mut bytes, mut largest, mut first) = (directory.segments.len(), 0, 0, None);
@@ -204,15 +242,14 @@ impl Segments<'_> {
     /// Removes a block, and returns whether the index had it.
     pub fn remove(&mut self, index: IndexOf, block: u64) -> bool {
         let mut directory = self.directory(index);
-        let mut places = directory.segments.iter().enumerate().filter_map(|(at, it)| Some((at, it.place_of(block)?)));
-        let Some((at, place)) = places.next() else { return false };
-        let segment = &mut directory.segments[at];
-        let Range { start, end } = segment.blocks[place];
-        segment.blocks.splice(place..=place, [start..block, block + 1..end].into_iter().filter(|it| !it.is_empty()));
-        if segment.blocks.is_empty() {
-            self.remove_leaves(index, &directory.segments.remove(at));
-        } else if 4 * count(&segment.blocks) < segment.first_blocks {
-            self.merge(index, &mut directory, at..at + 1);
+        if !directory.waiting.remove(block) {
+            let Some(at) = directory.segments.iter_mut().position(|it| it.blocks.remove(block)) else { return false };
+            let Segment { blocks, first_blocks, .. } = &directory.segments[at];
+            if blocks.0.is_empty() {
+                self.remove_leaves(index, &directory.segments.remove(at));
+            } else if 4 * blocks.len() < *first_blocks {
+                self.merge(index, &mut directory, at..at + 1);
+            }
         }
         self.store(index, &directory);
         true
@@ -224,10 +261,12 @@ impl Segments<'_> {
         self.store(index, &Directory::default());
     }
 
-    /// Visits the ids of some keys, each with its key's position, in no particular order. Returns the size of the leaves it read.
+    /// Visits the ids of some keys, each with its key's position, in no particular order. No block may be waiting.
+    /// Returns the size of the leaves that it has read.
     pub fn visit(&self, index: IndexOf, keys: &[&[u8]], mut visit: impl FnMut(usize, RowId)) -> usize {
         let (directory, mut sought) =
             (self.directory(index), Vec::from_iter(keys.iter().map(|key| rank(key)).zip(0..)));
+        assert!(directory.waiting.0.is_empty(), "blocks are filed before a search");
         sought.sort_unstable_by_key(|(rank, _)| *rank);
         // Each leaf that may have any of the keys, with those.
         let mut due = Vec::new();
@@ -239,7 +278,10 @@ impl Segments<'_> {
             }
         }
         let leaves = self.fetch(index, due.iter().map(|(segment, _, leaf, ..)| (segment.number, *leaf)));
-        for (&(segment, is_whole, _, first_rank, own), bytes) in due.iter().zip(&leaves) {
+        for (number, (&(segment, is_whole, _, first_rank, own), bytes)) in due.iter().zip(&leaves).enumerate() {
+            if let Some(((.., own), bytes)) = due.get(number + 2).zip(leaves.get(number + 2)) {
+                bytes.chunks(64).take(6 + 4 * own.len()).for_each(|line| freshet_state::prefetch(line.as_ptr()));
+            }
             let (leaf, mut at, mut next) = (Leaf::read(first_rank, bytes), 0, 0);
             while let Some(&(rank, key)) = own.get(next) {
                 at = gallop(at, leaf.len(), |at| leaf.rank(at) < rank);

@@ -122,7 +122,14 @@ fn segments_have_the_ids_of_the_blocks_that_have_not_gone() {
             for place in 0..1 << rng.random_range(0..9) >> 1 {
                 lists.entry(keys.choose(&mut rng).unwrap()).or_default().push(RowId(block << 14 | (place * 100)));
             }
-            segments.add(index, block, lists.iter().map(|(key, ids)| (*key, &ids[..])));
+            segments.add(index, block, 1);
+            if rng.random_bool(0.3) {
+                continue;
+            }
+            let mut lists = BTreeMap::<_, Vec<RowId>>::new();
+            let waiting = segments.waiting(index).into_iter().flat_map(|block| &model[&block]);
+            waiting.for_each(|(key, ids)| lists.entry(*key).or_default().extend(ids));
+            segments.file(index, lists.iter().map(|(key, ids)| (*key, &ids[..])));
 
             let sought = Vec::from_iter((0..1 << (round % 10)).map(|_| &keys.choose(&mut rng).unwrap()[..]));
             let mut found = vec![Vec::new(); sought.len()];
