@@ -11,6 +11,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use freshet_operators::lane_of;
 use freshet_operators::sizes::Sizes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{ConcurrentReader, ConcurrentStages, Engine, Halt, Layout, Load, Meter, Next, Watchdog};
@@ -26,12 +27,15 @@ use crate::blame::{LaneWatchdog, Limits};
 use crate::circuit::node_of;
 use crate::crew::{Crew, Need, Task, Urgency};
 use crate::lane::{Lane, reading};
-use crate::lanes::{AllLanes, Lanes, lane_of};
+use crate::lanes::{AllLanes, Lanes};
 use crate::lean_catalog::LeanCatalog;
 use crate::meter::Reading;
 use crate::stages::{End, Outcome, StageHandle, Stages};
 use crate::{answer, digest, full_disk, loading, lookup, meter};
 
+/// So many threads have a lane each, and further ones half a lane. Each lane pre-aggregates by itself, and has its own copies of
+/// dimensions' rows. But an operator can use only one thread in each.
+const FULL_LANES: usize = 8;
 /// The views' recent changes may take this fraction of the budget. Older ones go to the local disk, and into no checkpoint.
 const HISTORY_SHARE: u64 = 5;
 const HISTORY_BYTES_MIN: u64 = 1 << 20;
@@ -58,7 +62,8 @@ impl Dataflow {
     /// `memory_budget` is in bytes, over all threads.
     pub fn new(threads: usize, memory_budget: u64) -> Self {
         assert!(threads > 0, "a dataflow needs a thread");
-        Self::of(Crew::new(threads, threads), threads, memory_budget)
+        let lanes = threads.min(FULL_LANES + threads.saturating_sub(FULL_LANES) / 2);
+        Self::of(Crew::new(threads, lanes), lanes, memory_budget)
     }
 
     /// For tests: one thread runs the tasks of so many lanes, in an order that it draws from the seed.
@@ -293,7 +298,7 @@ impl Engine for Dataflow {
         }
         self.stages.restart(&layout);
         let (lanes, keep) = (self.stages.lanes.len(), keep.to_vec());
-        self.each(move |index, lane| lane.restart(layout.clone(), |vnode| lane_of(vnode, lanes) == index, &keep));
+        self.each(move |index, lane| lane.restart(layout.clone(), (index, lanes), &keep));
     }
 
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {

@@ -10,9 +10,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
 use freshet_operators::sizes::Sizes;
+use freshet_operators::{OverBudget, lane_of};
 use freshet_plan::{NodeId, Relation, TeamCatalog};
 use freshet_protocol::engine::{Halt, Layout};
 use freshet_protocol::fork::{Fork, ForkCause};
@@ -31,7 +31,7 @@ use crate::circuit::{Circuit, NeededState, Scope, Spares, TOO_MANY_ROWS, broken,
 use crate::history::History;
 use crate::lanes::Lanes;
 use crate::ledger;
-use crate::run::{Agenda, Call, Flight, Hold, LanePart, Room, Run, StageInput, morsels};
+use crate::run::{Agenda, Call, Duty, Flight, Hold, LanePart, Morsel, Room, Run, StageInput, morsels};
 use crate::saving::Saving;
 use crate::unfinished::changes::{self, CopySizes};
 use crate::unfinished::queue::Queue;
@@ -76,6 +76,8 @@ pub struct Lane {
     pub needed: NeededState,
     /// For each rank, the first of its vnodes that would be this lane's.
     first_vnodes: Arc<[Option<Vnode>]>,
+    /// How many its worker has.
+    lanes: usize,
     flights: BTreeMap<Epoch, Flight>,
     /// For each stage, the mean size of the last payloads.
     payload_bytes: Vec<usize>,
@@ -122,8 +124,10 @@ impl Lane {
         Self { budget, ..Self::default() }
     }
 
-    /// `is_share` says which vnodes fall to this lane, of those that its worker owns.
-    pub fn restart(&mut self, layout: Layout, is_share: impl Fn(Vnode) -> bool, keep: &[Vnode]) {
+    /// It is the one with this `index` among so many `lanes`.
+    pub fn restart(&mut self, layout: Layout, (index, lanes): (usize, usize), keep: &[Vnode]) {
+        let is_share = |vnode| lane_of(vnode, lanes) == index;
+        self.lanes = lanes;
         let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && is_share(vnode);
         let owned: Arc<[bool]> = Vnode::all().map(owns).chain([true]).collect();
         let mut first_vnodes = vec![None; layout.members.max(layout.me.index() + 1)];
@@ -229,6 +233,7 @@ impl Lane {
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
         flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]);
         flight.neighbours = Arc::clone(&self.first_vnodes);
+        flight.lanes = self.lanes;
         flight.previous_time = before;
         if work.build.as_ref().is_none_or(|step| step.last) && !self.circuit.unborn.is_empty() {
             flight.births = self.circuit_mut().complete_build(work.epoch);
@@ -291,23 +296,30 @@ impl Lane {
         self.run(epoch, probe, |run, lane| run.call(calls, &mut Hold::Whole(lane, run.flight.step)))
     }
 
-    /// Runs a morsel that has these claims on one of the lanes.
+    /// Runs a morsel that has these claims on one of the lanes. Returns the morsels that follow from it.
     pub fn call_beside_others(
         (lanes, index): (&Lanes, usize),
         epoch: Epoch,
         probe: &Arc<Probe>,
         claims: &[u32],
         calls: Vec<Call>,
-    ) -> Result<(), Halt> {
+    ) -> Result<Vec<Morsel>, Halt> {
         let mut lane = lanes.lock(index);
         let footing = lane.footing();
         let (mut part, origin) = lane.flight(epoch).split_off(|vertex| footing.circuit.is_claimed(vertex, claims));
         drop(lane);
         let mut hold = Hold::Part(LanePart { lanes, index, step: part.step, probe });
-        let outcome = footing.run(&mut part, probe, |run| run.call(calls, &mut hold));
+        let outcome = footing.run(&mut part, probe, |run| {
+            run.claims = Some(claims);
+            run.call(calls, &mut hold)
+        });
+        let handed = std::mem::take(&mut part.handed).into_iter();
+        let pushes = handed.map(|(vertex, batches)| Call { vertex, duty: Duty::Push(batches) }).collect();
         let mut lane = lanes.lock(index);
         (lane.stirred, lane.is_torn) = (true, lane.is_torn || outcome.is_err());
-        outcome.map(|()| lane.flight(epoch).rejoin(part, &origin))
+        outcome?;
+        lane.flight(epoch).rejoin(part, &origin);
+        Ok(morsels(&footing.circuit, pushes, Some(0)))
     }
 
     /// All morsels of the stage have run. Unless it `is_alone`, those of other epochs may be running.
@@ -442,11 +454,11 @@ impl Lane {
 }
 
 impl Footing {
-    fn run(
-        &self,
-        flight: &mut Flight,
-        probe: &Arc<Probe>,
-        task: impl FnOnce(&mut Run) -> Result<(), Stop>,
+    fn run<'a>(
+        &'a self,
+        flight: &'a mut Flight,
+        probe: &'a Arc<Probe>,
+        task: impl FnOnce(&mut Run<'a>) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
         let (step, account) = (flight.step, std::mem::take(&mut flight.account));
         probe.reset();

@@ -1,18 +1,13 @@
-//! An engine's lanes, and which vnodes each has.
+//! An engine's lanes, each behind a lock.
 
 use std::ops::{Deref, DerefMut};
 
+use freshet_operators::lane_of;
 use freshet_plan::NodeId;
-use freshet_protocol::{Owners, Rank, VNODES, Vnode};
+use freshet_protocol::{Owners, Rank, Vnode};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::lane::Lane;
-
-/// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. The factor was searched
-/// for to spread both kinds evenly.
-pub fn lane_of(vnode: Vnode, lanes: usize) -> usize {
-    vnode.index() * 767 % VNODES * lanes / VNODES
-}
 
 pub struct Lanes {
     /// One is empty only while [`AllLanes`] has it, which keeps it locked.
@@ -82,19 +77,5 @@ impl DerefMut for AllLanes<'_> {
 impl Drop for AllLanes<'_> {
     fn drop(&mut self) {
         self.cells.iter_mut().zip(self.lanes.drain(..)).for_each(|(cell, lane)| **cell = Some(lane));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_vnodes_of_an_operator_are_spread_over_all_lanes() {
-        for (lanes, stride) in (1..=32).flat_map(|lanes| [1, 16].map(|stride| (lanes, stride))) {
-            let mut counts = vec![0; lanes];
-            (0..256).for_each(|at| counts[lane_of(Vnode((3001 + at * stride) % VNODES as u16), lanes)] += 1);
-            assert!(counts.iter().all(|count| count * lanes <= 3 * 256 / 2), "{counts:?} at a stride of {stride}");
-        }
     }
 }

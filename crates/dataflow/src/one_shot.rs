@@ -59,7 +59,7 @@ impl OneShot {
             built: catalog.version,
         };
         let mut lane = Lane::new(BUDGET_BYTES);
-        lane.restart(layout, |_| true, &[]);
+        lane.restart(layout, (0, 1), &[]);
         lane.set_catalog(Arc::new(catalog));
         let progress = lane
             .begin(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }, Step::first_of(FIRST_EPOCH))

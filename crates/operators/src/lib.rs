@@ -38,7 +38,7 @@ pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
 pub use operator::*;
-pub use records::{Neighbours, Outbox, Payloads, Record, Records, divide_payloads};
+pub use records::{Neighbours, Outbox, Payloads, Record, Records, divide_payloads, lane_of};
 pub use stored::StoredInput;
 pub use watermark::Watermarks;
 

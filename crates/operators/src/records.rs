@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use freshet_plan::{NodeId, Placement};
-use freshet_protocol::{Epoch, Rank, Vnode};
+use freshet_protocol::{Epoch, Rank, VNODES, Vnode};
 use freshet_rows::{Malformed, key_hash, varint, vnode_of_hash};
 use freshet_scalar::Error;
 
@@ -101,6 +101,14 @@ impl Payloads {
     }
 }
 
+/// Which of a worker's lanes has a vnode.
+///
+/// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. The factor was searched
+/// for to spread both kinds evenly.
+pub fn lane_of(vnode: Vnode, lanes: usize) -> usize {
+    vnode.index() * 767 % VNODES * lanes / VNODES
+}
+
 /// Divides payloads into so many, by the owners of their records' vnodes. Each gets the records for [`Vnode::SHARED`].
 pub fn divide_payloads(payloads: &[Bytes], owners: &[Rank], parts: usize) -> Result<Vec<Bytes>, Malformed> {
     let bytes: usize = payloads.iter().map(Bytes::len).sum();
@@ -133,6 +141,8 @@ pub struct Neighbours<'a> {
     pub me: Rank,
     /// For each rank, a vnode of the thread that corresponds to this one, if it owns any.
     pub vnodes: &'a [Option<Vnode>],
+    /// How many lanes this worker has, and so most likely each of the others.
+    pub lanes: usize,
     /// The epoch that is running. Neighbours take turns by it.
     pub epoch: Epoch,
     /// How many rows all of them together send to the node in this epoch, if that is known even roughly.
@@ -175,18 +185,19 @@ impl<'a> Outbox<'a> {
         vnodes.get(chosen).copied().flatten().unwrap_or(self.local_vnode())
     }
 
-    /// If the epoch has too few rows to give each worker `rows_each`, a vnode of each of the workers that are to get them all.
+    /// If the epoch has too few rows to give each of all workers' lanes `rows_each`, a vnode of each of the lanes that are to get them all.
     ///
-    /// All senders find the same workers. Those differ from node to node, and hand over to others every `epochs` epochs. A worker
+    /// Senders with equally many lanes find the same ones. Those differ from node to node, and hand over to others every `epochs` epochs. A worker
     /// is chosen as often as its share of the vnodes says, so one that has been relieved of most of them seldom is.
-    pub fn few_workers(&self, rows_each: u64, epochs: u64) -> Option<Vec<Vnode>> {
+    pub fn few_lanes(&self, rows_each: u64, epochs: u64) -> Option<Vec<Vnode>> {
         let Neighbours { epoch, rows, .. } = self.neighbours;
         let wanted = rows?.div_ceil(rows_each).next_power_of_two() as usize;
-        (2 * wanted <= self.workers()).then(|| {
+        (2 * wanted <= self.all_lanes()).then(|| {
             let own = key_hash(&self.placed_as.seed.to_le_bytes());
             let first = vnode_of_hash(key_hash(&(own ^ ((epoch.0 + own % epochs) / epochs)).to_le_bytes())).index();
-            let mut is_chosen = vec![false; self.workers()];
-            let has_new_owner = |vnode: &usize| !std::mem::replace(&mut is_chosen[self.owners[*vnode].index()], true);
+            let (mut is_chosen, lanes) = (vec![false; self.all_lanes()], self.neighbours.lanes.max(1));
+            let place = |vnode: usize| self.owners[vnode].index() * lanes + lane_of(Vnode(vnode as u16), lanes);
+            let has_new_owner = |vnode: &usize| !std::mem::replace(&mut is_chosen[place(*vnode)], true);
             let vnodes = (first..self.owners.len()).chain(0..first).filter(has_new_owner);
             vnodes.take(wanted).map(|vnode| Vnode(vnode as u16)).collect()
         })
@@ -263,6 +274,11 @@ impl<'a> Outbox<'a> {
         self.payloads.0.len()
     }
 
+    /// About how many lanes they have together.
+    pub fn all_lanes(&self) -> usize {
+        self.workers() * self.neighbours.lanes.max(1)
+    }
+
     /// About how many bytes went through it.
     pub fn sent(&self) -> usize {
         self.sent
@@ -328,10 +344,28 @@ mod tests {
         let choose = |rank: u16| {
             let (mut payloads, mut errors) = (Payloads::new(64, 0), NoErrors);
             let outbox = Outbox::new(NodeId(1), &[], Some(Vnode(rank)), &mut payloads, &mut errors);
-            let neighbours = Neighbours { me: Rank(rank), vnodes: &vnodes, epoch: Epoch(epoch), rows: None };
+            let neighbours =
+                Neighbours { me: Rank(rank), vnodes: &vnodes, epoch: Epoch(epoch), ..Neighbours::default() };
             outbox.among(neighbours).pooling_vnode(workers_of(rank), 7)
         };
         (0..64).map(choose).collect()
+    }
+
+    #[test]
+    fn the_vnodes_of_an_operator_are_spread_over_all_lanes() {
+        for (lanes, stride) in (1..=32).flat_map(|lanes| [1, 16].map(|stride| (lanes, stride))) {
+            let mut counts = vec![0; lanes];
+            (0..256).for_each(|at| counts[lane_of(Vnode((3001 + at * stride) % VNODES as u16), lanes)] += 1);
+            assert!(counts.iter().all(|count| count * lanes <= 3 * 256 / 2), "{counts:?} at a stride of {stride}");
+        }
+    }
+
+    #[test]
+    fn few_rows_go_to_few_lanes_of_one_worker() {
+        let (owners, mut payloads, mut errors) = ([Rank(0); VNODES], Payloads::new(1, 0), NoErrors);
+        let outbox = Outbox::new(NodeId(1), &owners, None, &mut payloads, &mut errors);
+        let few = outbox.among(Neighbours { lanes: 8, rows: Some(40), ..Neighbours::default() }).few_lanes(10, 1);
+        assert_eq!(BTreeSet::from_iter(few.unwrap().into_iter().map(|vnode| lane_of(vnode, 8))).len(), 4);
     }
 
     #[test]
@@ -340,7 +374,7 @@ mod tests {
         let (mut payloads, mut errors, mut turns) = (Payloads::new(8, 0), NoErrors, [0; 8]);
         for epoch in (0..700).map(Epoch) {
             let outbox = Outbox::new(NodeId(1), &owners, None, &mut payloads, &mut errors);
-            let few = outbox.among(Neighbours { epoch, rows: Some(20), ..Neighbours::default() }).few_workers(10, 1);
+            let few = outbox.among(Neighbours { epoch, rows: Some(20), ..Neighbours::default() }).few_lanes(10, 1);
             let ranks = BTreeSet::from_iter(few.unwrap().iter().map(|vnode| owners[vnode.index()]));
             assert_eq!(ranks.len(), 2);
             ranks.iter().for_each(|rank| turns[rank.index()] += 1);

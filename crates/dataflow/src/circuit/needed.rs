@@ -60,7 +60,7 @@ mod tests {
 
     fn lane_of(catalog: &TeamCatalog) -> Lane {
         let (mut lane, owners) = (Lane::new(u64::MAX), vec![Rank(0); VNODES].into());
-        lane.restart(Layout { members: 1, owners, built: catalog.version, ..Layout::default() }, |_| true, &[]);
+        lane.restart(Layout { members: 1, owners, built: catalog.version, ..Layout::default() }, (0, 1), &[]);
         lane.set_catalog(Arc::new(catalog.clone()));
         lane
     }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use freshet_operators::Records;
-use freshet_rows::Malformed;
+use freshet_rows::{Batch, Malformed};
 
 use super::Flight;
 use crate::circuit::{Circuit, is_new_minute};
@@ -54,6 +54,8 @@ pub enum Duty {
     },
     /// The vertex keeps late rows.
     Expire,
+    /// An operator's sending half takes what another morsel has [handed over](Flight::handed).
+    Push(Vec<(usize, Batch)>),
     /// An operator sends what its receiving half has left.
     Flush,
 }
@@ -68,7 +70,7 @@ impl Call {
             Duty::Sweep => (3, self.vertex, 0),
             Duty::Receive { .. } => (3, self.vertex, 1),
             Duty::Expire => (3, self.vertex, 2),
-            Duty::Flush => (4, self.vertex, 0),
+            Duty::Push(_) | Duty::Flush => (4, self.vertex, 0),
         }
     }
 
@@ -86,7 +88,7 @@ impl Call {
     fn add_claims(&self, circuit: &Circuit, claims: &mut Vec<u32>) {
         match &self.duty {
             Duty::Read(readings) => circuit.claim_entrance(&circuit.entrances[&readings[0].input.table], claims),
-            Duty::Flush => circuit.claim_sender(self.vertex, claims),
+            Duty::Push(_) | Duty::Flush => circuit.claim_sender(self.vertex, claims),
             Duty::Sweep | Duty::Expire => circuit.claim_receiver(self.vertex, claims),
             Duty::Receive { .. } => {
                 circuit.claim_receiver(self.vertex, claims);

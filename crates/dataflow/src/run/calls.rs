@@ -1,13 +1,14 @@
 //! Makes the calls of a morsel, and closes a stage once all its morsels have run.
 
 use bytes::Bytes;
-use freshet_operators::{Record, Records};
+use freshet_operators::{OverBudget, Record, Records};
 use freshet_plan::Placement;
-use freshet_rows::Malformed;
+use freshet_rows::{Batch, Malformed};
 
 use super::agenda::{Call, Duty};
 use super::{Flight, Hold, Run};
 use crate::backlog;
+use crate::circuit::Port;
 use crate::lane::{Lane, Stop};
 use crate::ledger::{self, Ledger};
 
@@ -25,6 +26,7 @@ impl Run<'_> {
                 Duty::Sweep => self.sweep(vertex, hold),
                 Duty::Receive { runs, is_woken } => self.deliver(vertex, &runs, is_woken, hold)?,
                 Duty::Expire => self.expire(vertex, hold),
+                Duty::Push(batches) => self.push_handed(vertex, batches)?,
                 Duty::Flush => _ = self.flight.unflushed.insert(vertex),
             }
         }
@@ -65,6 +67,14 @@ impl Run<'_> {
             Ok::<_, Stop>(())
         })?;
         self.probe.calm();
+        Ok(())
+    }
+
+    /// They have burnt their fuel already.
+    fn push_handed(&mut self, vertex: usize, batches: Vec<(usize, Batch)>) -> Result<(), OverBudget> {
+        let fuel_left = self.flight.fuel_left;
+        batches.into_iter().try_for_each(|(index, batch)| self.push(Port { vertex, index }, &batch))?;
+        self.flight.fuel_left = fuel_left;
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
+use freshet_rows::Batch;
 
 use crate::backlog::Doubts;
 use crate::blame::Account;
@@ -73,6 +74,8 @@ pub struct Flight {
     pub local_vnode: Option<Vnode>,
     /// As [`Neighbours::vnodes`].
     pub neighbours: Arc<[Option<Vnode>]>,
+    /// As [`Neighbours::lanes`].
+    pub lanes: usize,
     /// As [`Work::table_rows`].
     pub(super) table_rows: Vec<(TableId, u64)>,
     /// As [`Neighbours::rows`], for the vertex that is being pushed to.
@@ -89,6 +92,8 @@ pub struct Flight {
     pub(super) doubts: Doubts,
     /// The vertices that were pushed to and not yet flushed.
     pub(super) unflushed: BTreeSet<usize>,
+    /// By vertex, the batches for operators that the morsel has not claimed, each with its input.
+    pub handed: BTreeMap<usize, Vec<(usize, Batch)>>,
     /// One for each morsel that has been running at once. The last is written to.
     mail: Vec<Mail>,
 }
@@ -173,6 +178,7 @@ impl Flight {
             feeding: self.feeding.clone(),
             local_vnode: self.local_vnode,
             neighbours: self.neighbours.clone(),
+            lanes: self.lanes,
             table_rows: self.table_rows.clone(),
             account: self.account.clone(),
             mail: vec![self.mail.pop().unwrap_or_default()],
@@ -189,6 +195,7 @@ impl Flight {
             raised: Raised::default(),
             doubts: Doubts::default(),
             unflushed: BTreeSet::new(),
+            handed: BTreeMap::new(),
         };
         (part, Origin { fuel_left: self.fuel_left, intake: self.intake, account: self.account.clone() })
     }
@@ -255,8 +262,13 @@ impl Flight {
         let held_before = held_bytes();
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
-        let neighbours =
-            Neighbours { me: layout.me, vnodes: &self.neighbours, epoch: self.epoch, rows: self.expected_rows.take() };
+        let neighbours = Neighbours {
+            me: layout.me,
+            vnodes: &self.neighbours,
+            lanes: self.lanes,
+            epoch: self.epoch,
+            rows: self.expected_rows.take(),
+        };
         let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors)
             .among(neighbours)
             .placed_as(placed_as);

@@ -25,7 +25,7 @@ use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
 use freshet_state::Tables;
 
-pub use self::agenda::{Agenda, Call, Morsel, StageInput, morsels};
+pub use self::agenda::{Agenda, Call, Duty, Morsel, StageInput, morsels};
 pub use self::flight::Flight;
 pub use self::hold::{Hold, LanePart};
 pub use self::limits::Room;
@@ -67,6 +67,8 @@ pub struct Run<'a> {
     /// The vertices that have lost a row which they never had.
     unsound: BTreeSet<usize>,
     pub tally: Tally,
+    /// `None` if it has the whole lane.
+    pub claims: Option<&'a [u32]>,
 }
 
 impl<'a> Run<'a> {
@@ -78,8 +80,8 @@ impl<'a> Run<'a> {
         room: Room,
         probe: &'a Probe,
     ) -> Self {
-        let (runaway, running, storing_nanos, unsound, tally) = Default::default();
-        Self { circuit, flight, layout, owned, room, probe, runaway, running, storing_nanos, unsound, tally }
+        let (runaway, running, storing_nanos, unsound, tally, claims) = Default::default();
+        Self { circuit, flight, layout, owned, room, probe, runaway, running, storing_nanos, unsound, tally, claims }
     }
 
     /// Only those for this lane.
@@ -207,6 +209,11 @@ impl<'a> Run<'a> {
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
+        if self.claims.is_some_and(|claims| self.circuit.must_hand_over(vertex, claims)) {
+            self.flight.fuel_left.burn(batch.len() as u64, batch.bytes() as u64);
+            self.flight.handed.entry(vertex).or_default().push((index, batch.clone()));
+            return Ok(());
+        }
         let mut role = self.circuit.vertices[vertex].input_role().borrow();
         if matches!(*role, Role::Stateless(_) | Role::Stateful(_)) {
             self.flight.unflushed.insert(vertex);

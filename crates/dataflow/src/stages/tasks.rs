@@ -40,6 +40,14 @@ pub struct RunningStage {
     end: Mutex<Option<End>>,
 }
 
+/// A lane that has opened the stage.
+struct OpenLane {
+    index: usize,
+    closes_alone: bool,
+    /// Those that have been made and have not ended.
+    morsels: AtomicUsize,
+}
+
 type Followers = Result<Vec<Task>, Halt>;
 
 fn malformed(error: Malformed) -> Halt {
@@ -139,19 +147,23 @@ impl RunningStage {
         if morsels.is_empty() {
             return Ok(vec![self.closing(index, closes_alone)]);
         }
-        let unfinished = Arc::new(AtomicUsize::new(morsels.len()));
-        let task = |Morsel { calls, claims, nanos }| {
-            let (unfinished, need) = (unfinished.clone(), claims.map_or(Need::Lane(index), |it| Need::Part(index, it)));
-            self.task(need, nanos, move |this, probe, need| {
-                let (lanes, epoch) = (&this.stages.lanes, this.epoch);
-                match need {
-                    Need::Part(_, claims) => Lane::call_beside_others((lanes, index), epoch, probe, claims, calls)?,
-                    _ => lanes.lock(index).call(epoch, probe, calls)?,
-                }
-                Ok(Vec::from_iter((unfinished.fetch_sub(1, SeqCst) == 1).then(|| this.closing(index, closes_alone))))
-            })
-        };
-        Ok(morsels.into_iter().map(task).collect())
+        let open = Arc::new(OpenLane { index, closes_alone, morsels: 0.into() });
+        Ok(morsels.into_iter().map(|morsel| self.calling(&open, morsel)).collect())
+    }
+
+    fn calling(self: &Arc<Self>, open: &Arc<OpenLane>, Morsel { calls, claims, nanos }: Morsel) -> Task {
+        open.morsels.fetch_add(1, SeqCst);
+        let (open, index) = (Arc::clone(open), open.index);
+        self.task(claims.map_or(Need::Lane(index), |it| Need::Part(index, it)), nanos, move |this, probe, need| {
+            let (lanes, epoch) = (&this.stages.lanes, this.epoch);
+            let more = match need {
+                Need::Part(_, claims) => Lane::call_beside_others((lanes, index), epoch, probe, claims, calls)?,
+                _ => lanes.lock(index).call(epoch, probe, calls).map(|()| Vec::new())?,
+            };
+            let mut followers = Vec::from_iter(more.into_iter().map(|morsel| this.calling(&open, morsel)));
+            followers.extend((open.morsels.fetch_sub(1, SeqCst) == 1).then(|| this.closing(index, open.closes_alone)));
+            Ok(followers)
+        })
     }
 
     fn closing(self: &Arc<Self>, index: usize, is_alone: bool) -> Task {

@@ -35,10 +35,10 @@ const DEALT_ROWS: Size = Size::new(1024);
 /// So many facts are placed at once, and those that are appended become one block at most.
 const BLOCK_ROWS: Size = Size::new(BLOCK_ROWS_MAX);
 
-/// A worker that gets any facts in an epoch runs all readers of the kernel, which costs as much as this many facts do. So a
-/// short epoch's appended facts go to only so many workers that each gets about this many.
+/// A lane that gets any facts in an epoch runs all readers of the kernel, which costs as much as this many facts do. So a
+/// short epoch's appended facts go to only so many lanes that each gets about this many.
 const POOLED_ROWS: Size = Size::new(512);
-/// After so many epochs other workers take their turn, so that all end up with a share of the facts.
+/// After so many epochs other lanes take their turn, so that all end up with a share of the facts.
 const POOLED_EPOCHS: Size = Size::new(256);
 
 pub struct Facts {
@@ -139,13 +139,13 @@ impl Facts {
             self.dealt_runs += 1;
             run.fill(outbox.distant_vnode(self.dealt_runs));
         }
-        let few = outbox.few_workers(POOLED_ROWS.get() as u64, POOLED_EPOCHS.get() as u64);
+        let few = outbox.few_lanes(POOLED_ROWS.get() as u64, POOLED_EPOCHS.get() as u64);
         vnodes.iter_mut().zip(few.iter().flatten().cycle()).for_each(|(vnode, one)| *vnode = *one);
         let among_few = |vnode: Vnode| few.as_ref().map_or(vnode, |few| few[vnode.index() % few.len()]);
         if let Some(distinct) = distinct {
             let (mut sizes, mut targets) = (vec![0; distinct.shards.len()], vec![None; distinct.shards.len()]);
             distinct.of_row.iter().for_each(|key| sizes[*key as usize] += 1);
-            let size_max = 3 + batch.len() / (8 * few.as_ref().map_or(outbox.workers(), Vec::len));
+            let size_max = 3 + batch.len() / (8 * few.as_ref().map_or(outbox.all_lanes(), Vec::len));
             let cold = distinct.valid().filter(|(at, ..)| sizes[*at] <= size_max);
             cold.for_each(|(at, _, key)| targets[at] = Some(among_few(vnode_of(key))));
             for (vnode, key) in vnodes.iter_mut().zip(distinct.of_row) {
