@@ -77,6 +77,7 @@ nav:
       - docs/explanation/query-costs.md
       - docs/explanation/plans.md
       - docs/explanation/teams.md
+      - docs/explanation/threads.md
       - docs/explanation/successors.md
       - docs/explanation/twins.md
       - docs/explanation/memory-and-disk.md

@@ -1123,3 +1123,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5321](5321-the-nearest-are-a-spatial-join-with-a-reach.md) The nearest few are a spatial join with a reach
 - [5322](5322-spatial-joins-forget-and-are-shared.md) Spatial joins forget, and are shared
 - [5344](5344-ranges-are-learned-by-queries.md) The ranges of slices are learned by queries
+- [5200](5200-any-thread-takes-any-task.md) Any thread takes any task
