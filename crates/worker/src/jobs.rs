@@ -39,6 +39,8 @@ const PAUSE_BYTES_MIN: u64 = 4 << 20;
 /// An epoch also pauses once its journals have this many bytes, and one part in so many of the budget.
 const JOURNAL_BYTES_MIN: u64 = 12 << 20;
 const JOURNAL_SHARE: u64 = 8;
+/// A worker that is never idle loads this many parcels of copies after each epoch, which is about what a busy owner changes in a second.
+const COPIES_PARCELS_AN_EPOCH: usize = 4;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 /// A worker that is never idle spreads the portions of a save over this time. A crash would replay that much more.
@@ -71,6 +73,8 @@ pub(crate) enum Chore {
     Trim(Box<Work>, Bytes),
     /// An epoch has finished, so background work gets a turn.
     Background,
+    /// So do copies. There is always more to do for those, so they must not take the turn of a snapshot.
+    Copies,
 }
 
 /// A worker that stays obeys a [`freshet_protocol::control::Order::Spill`] for this long, unless it is repeated.
@@ -158,6 +162,7 @@ impl Worker {
                 engine.trim(&mut work, &catalog);
                 Outcome::Trimmed(work)
             }),
+            Some(Chore::Copies) => self.load_copies(COPIES_PARCELS_AN_EPOCH).or_else(|| self.chore()),
             Some(Chore::Background) => self.background().or_else(|| self.chore()),
             None => {
                 let member = self.member.as_mut()?;
@@ -320,7 +325,7 @@ impl Worker {
     }
 
     fn background(&mut self) -> Option<Task> {
-        self.load().or_else(|| self.answer(false))
+        self.load().or_else(|| self.answer(false)).or_else(|| self.load_copies(1))
     }
 
     fn load(&mut self) -> Option<Task> {
@@ -328,8 +333,15 @@ impl Worker {
             return None;
         }
         let bytes_max = self.config.load_bytes_per_thread * usize::from(self.config.threads);
-        let parcel = self.loader.as_mut().or(self.copies.loader.as_mut())?.take(bytes_max, &mut self.holdings)?;
-        self.progress.loaded_bytes += if self.loader.is_some() { parcel.bytes as u64 } else { 0 };
+        let parcel = self.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
+        self.progress.loaded_bytes += parcel.bytes as u64;
+        task(|engine| Outcome::Done(parcel.deliver(engine)))
+    }
+
+    /// Up to so many times as much as [`Worker::load`].
+    fn load_copies(&mut self, parcels: usize) -> Option<Task> {
+        let bytes_max = parcels * self.config.load_bytes_per_thread * usize::from(self.config.threads);
+        let parcel = self.copies.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
         task(|engine| Outcome::Done(parcel.deliver(engine)))
     }
 
@@ -380,7 +392,7 @@ impl Worker {
                 self.housekeeping.after_epoch(member.finished_at, time, &mut self.chores);
                 self.vitals.problem = None;
                 if !self.chores.iter().any(|chore| matches!(chore, Chore::Background)) {
-                    self.chores.push_back(Chore::Background);
+                    self.chores.extend([Chore::Background, Chore::Copies]);
                 }
             }
             (Outcome::Trimmed(work), Some(member)) => member.pipeline.trimmed(*work),
