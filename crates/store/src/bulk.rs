@@ -38,17 +38,18 @@ impl Bulk {
 /// How many requests one read may have in flight.
 pub(crate) struct Window<'a> {
     bulk: &'a Bulk,
+    of_handle: Urgency,
     patient: usize,
     urgent: usize,
 }
 
 impl Window<'_> {
-    pub fn new(bulk: &Bulk, urgent: usize) -> Window<'_> {
-        Window { bulk, patient: WINDOW_START, urgent }
+    pub fn new(bulk: &Bulk, of_handle: Urgency, urgent: usize) -> Window<'_> {
+        Window { bulk, of_handle, patient: WINDOW_START, urgent }
     }
 
     pub fn size(&self) -> usize {
-        if self.bulk.can_wait.load(Relaxed) { self.patient } else { self.urgent }
+        if self.bulk.urgency(self.of_handle) == Urgency::Patient { self.patient } else { self.urgent }
     }
 
     pub fn note_reply(&mut self, has_queued: bool) {

@@ -197,7 +197,7 @@ impl Store {
             let bytes = self.read_range(&path, request.range.clone(), bulk.urgency(self.1)).await?;
             Ok::<_, StoreError>((request, path, bytes, began.elapsed()))
         });
-        let (mut window, mut replies) = (Window::new(bulk, in_flight as usize), FuturesUnordered::new());
+        let (mut window, mut replies) = (Window::new(bulk, self.1, in_flight as usize), FuturesUnordered::new());
         loop {
             replies.extend(requests.by_ref().take(window.size().saturating_sub(replies.len())));
             let Some((request, path, bytes, took)) = replies.try_next().await? else { break };

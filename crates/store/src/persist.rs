@@ -43,8 +43,10 @@ const GOLDEN_RATIO: f64 = 1.618_034;
 const PACE_MAX: Duration = Duration::from_millis(500);
 const PACED_FOR: Duration = Duration::from_secs(4);
 
-/// While requests are paced, those that can wait go one after another, with this share of the pace between two.
-const PATIENT_GAP_SHARE: f64 = 0.5;
+/// After a throttled request, those that can wait go one after another, this far apart. That shrinks to nothing over the second
+/// time, which is long, since each time that they meet the quota again, urgent requests are refused too.
+const PATIENT_GAP_MAX: Duration = Duration::from_millis(500);
+const PATIENT_FOR: Duration = Duration::from_secs(30);
 
 /// Whether anybody waits for a request.
 #[derive(Clone, Copy, PartialEq)]
@@ -149,6 +151,11 @@ impl Record {
         }
     }
 
+    fn patient_gap(&self) -> Duration {
+        let left = |since: Instant| PATIENT_FOR.saturating_sub(since.elapsed()).div_duration_f64(PATIENT_FOR);
+        self.throttled.map_or(Duration::ZERO, |(since, _)| PATIENT_GAP_MAX.mul_f64(left(since)))
+    }
+
     /// It shrinks steadily, so that the rate of requests comes back to the quota from below.
     fn pace(&self) -> Duration {
         let left = |since: Instant| PACED_FOR.saturating_sub(since.elapsed()).div_duration_f64(PACED_FOR);
@@ -227,7 +234,7 @@ impl Lane {
         loop {
             let turn = {
                 let mut record = self.record();
-                let turn = record.patient_turn.map(|last| last + record.pace().mul_f64(PATIENT_GAP_SHARE));
+                let turn = record.patient_turn.map(|last| last + record.patient_gap());
                 let Some(turn) = turn.filter(|turn| *turn > Instant::now()) else {
                     return record.patient_turn = Some(Instant::now());
                 };
@@ -293,7 +300,7 @@ impl Lane {
                     backoff = (backoff * 2).min(BACKOFF_MAX);
                 }
                 () = sleep_until(next), if room => {
-                    let must_yield = is_patient && !self.pace().is_zero();
+                    let must_yield = is_patient && !self.record().patient_gap().is_zero();
                     if !std::mem::take(&mut has_failed) && (must_yield || !self.record().grant_hedge()) {
                         next = Instant::now() + HEDGE_COST;
                         continue;
@@ -378,7 +385,7 @@ mod tests {
             }
         };
         tokio::select! {
-            merged = timeout(Duration::from_secs(120), merge) => merged.expect("the merge ends"),
+            merged = timeout(Duration::from_secs(300), merge) => merged.expect("the merge ends"),
             () = results => {}
         }
     }
@@ -403,7 +410,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_read_that_can_wait_backs_off_while_answers_are_late() {
         let (lane, bulk) = (Lane::new(false), crate::Bulk::default());
-        let mut window = crate::bulk::Window::new(&bulk, 16);
+        let mut window = crate::bulk::Window::new(&bulk, Urgency::Urgent, 16);
         // In the last turn the store has been slow for so long that it counts as its usual speed.
         for (millis, can_wait, size) in [(20, true, 16), (400, true, 2), (400, false, 16), (2000, true, 16)] {
             bulk.set_can_wait(can_wait);
