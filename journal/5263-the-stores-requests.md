@@ -4,14 +4,17 @@
 
 At half of the usual read quota, a merge of pages held results up for 7 to 10 s. It read 750 segments, 64 at a time, and each refusal was followed by a HEAD.
 
-A request is now urgent or *patient*. While the store has lately throttled any read, a process's patient attempts go one after another, with half of the pace between two, and are not hedged. That is in the one place where requests are retried, so it covers merges, the collector, listings, preloads and copies.
+A request is now urgent or *patient*. After the store has throttled a read, a process's patient attempts go one after another and are not hedged. The gap between two falls from 500 ms to nothing over 30 s. That is in the one place where requests are retried, so it covers merges, the collector, listings, preloads and copies.
 Narrowing `Bulk`'s window was the first idea. It would not have held back the retries that are in flight, nor the collector's single reads.
+The first version left half of `Store::pace` between two, and results were still 3.6 s late. By the code, that gap is short while few requests are refused, and ends after 4 s, when 64 reads meet the quota at once.
 A refused read is followed by no HEAD, and retries have jitter. The jitter comes from a count, so that a simulation repeats.
 
 ## Keys
 
 The bucket's client renews temporary keys within a request, and fails that if the issuer does. It does not tell when keys expire. But it gives none from its cache that have under four minutes left, so keys that it has confirmed are used for 200 s, and it is asked again in the background every 2 to 6 s.
 An issuer whose keys live for less than that is covered only while it answers. An idle node may then have one request refused, which is retried.
+
+With the issuer away for 15 s, results were at most 0.2 s old, against 13 to 14 s. It was asked 15 times, against about 270.
 
 ## Listings
 
