@@ -33,6 +33,12 @@ struct Claims {
     wanted_in: u64,
 }
 
+impl Claims {
+    fn are_free(&self, claims: &[u32]) -> bool {
+        !self.is_whole && !claims.iter().any(|claim| self.taken.get(*claim as usize) == Some(&true))
+    }
+}
+
 pub struct Board<T> {
     waiting: BTreeMap<(Urgency, u64), (Need, T)>,
     lanes: Vec<Claims>,
@@ -61,10 +67,7 @@ impl<T> Board<T> {
         let (lanes, search) = (&mut self.lanes, self.serial);
         let mut is_free = |need: &Need| match need {
             Need::Nothing => true,
-            Need::Part(lane, claims) => {
-                let Claims { is_whole, taken, wanted_in, .. } = &lanes[*lane];
-                !is_whole && *wanted_in != search && !claims.iter().any(|it| taken.get(*it as usize) == Some(&true))
-            }
+            Need::Part(lane, claims) => lanes[*lane].wanted_in != search && lanes[*lane].are_free(claims),
             Need::Lane(lane) => {
                 lanes[*lane].wanted_in = if lanes[*lane].tasks > 0 { search } else { 0 };
                 lanes[*lane].tasks == 0
@@ -79,6 +82,11 @@ impl<T> Board<T> {
         let (need, task) = self.waiting.remove(&key)?;
         self.mark(&need, true);
         Some((key.0, need, task))
+    }
+
+    /// Whether a task with these claims could run on a lane now.
+    pub fn is_free(&self, lane: usize, claims: &[u32]) -> bool {
+        self.lanes[lane].are_free(claims)
     }
 
     pub fn release(&mut self, need: &Need) {

@@ -113,6 +113,18 @@ impl Crew {
         self.hand_out(due);
     }
 
+    /// If a thread is idle, one of these lanes on which it could run a task with these claims at once.
+    pub fn idle_lane(&self, mut lanes: impl Iterator<Item = usize>, claims: &[u32]) -> Option<usize> {
+        let Shift { board, running, dice, is_paused, .. } = &mut *self.shift.lock();
+        match dice {
+            Some(dice) => lanes.find(|_| dice.random_bool(0.5)),
+            None if self.has_pool() && !*is_paused && running.len() < self.threads => {
+                lanes.find(|lane| board.is_free(*lane, claims))
+            }
+            None => None,
+        }
+    }
+
     /// Waits for what some task sends.
     pub fn wait_for<T>(&self, outcome: &Receiver<T>) -> T {
         if self.has_pool() {

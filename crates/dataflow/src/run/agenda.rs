@@ -54,6 +54,8 @@ pub enum Duty {
     },
     /// The vertex keeps late rows.
     Expire,
+    /// A kernel's readers take rows that it has made on another lane.
+    Emit(Batch),
     /// An operator's sending half takes what another morsel has [handed over](Flight::handed).
     Push(Vec<(usize, Batch)>),
     /// An operator sends what its receiving half has left.
@@ -70,7 +72,7 @@ impl Call {
             Duty::Sweep => (3, self.vertex, 0),
             Duty::Receive { .. } => (3, self.vertex, 1),
             Duty::Expire => (3, self.vertex, 2),
-            Duty::Push(_) | Duty::Flush => (4, self.vertex, 0),
+            Duty::Emit(_) | Duty::Push(_) | Duty::Flush => (4, self.vertex, 0),
         }
     }
 
@@ -89,6 +91,7 @@ impl Call {
         match &self.duty {
             Duty::Read(readings) => circuit.claim_entrance(&circuit.entrances[&readings[0].input.table], claims),
             Duty::Push(_) | Duty::Flush => circuit.claim_sender(self.vertex, claims),
+            Duty::Emit(_) => circuit.claim_readers(self.vertex, claims),
             Duty::Sweep | Duty::Expire => circuit.claim_receiver(self.vertex, claims),
             Duty::Receive { .. } => {
                 circuit.claim_receiver(self.vertex, claims);

@@ -26,6 +26,7 @@ impl Run<'_> {
                 Duty::Sweep => self.sweep(vertex, hold),
                 Duty::Receive { runs, is_woken } => self.deliver(vertex, &runs, is_woken, hold)?,
                 Duty::Expire => self.expire(vertex, hold),
+                Duty::Emit(rows) => self.take_rows(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows))?,
                 Duty::Push(batches) => self.push_handed(vertex, batches)?,
                 Duty::Flush => _ = self.flight.unflushed.insert(vertex),
             }

@@ -224,6 +224,10 @@ impl Flight {
         (self.is_opening, self.is_behind, self.is_behind_explosion) = (false, false, false);
     }
 
+    pub fn has_fuel(&self) -> bool {
+        !self.fuel_left.is_empty()
+    }
+
     pub fn remaining(&self) -> Remaining {
         if self.is_behind { Remaining::More } else { Remaining::Nothing }
     }

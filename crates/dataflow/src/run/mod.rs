@@ -15,6 +15,7 @@ use std::time::Instant;
 
 use arrow::array::ArrayRef;
 use freshet_limits::interruption_point;
+use freshet_operators::sizes::Size;
 use freshet_operators::{
     Context, Emit, Errors, Outbox, OverBudget, Pairing, PartialRecords, Record, Records, Wake, Watermarks,
 };
@@ -51,6 +52,15 @@ const STORING_NANOS_MIN: u64 = 5_000_000;
 /// A block of 2 KiB that an operator reads stays in memory until it returns. Unlike a record it is not copied, so it counts for less.
 const FUEL_BYTES_PER_BLOCK: u64 = 256;
 
+/// A kernel's call looks for [`Help`] once it has emitted so many rows, and only with batches of the second size. Fewer rows would
+/// not be worth their own pass through all readers.
+const UNHELPED_ROWS: Size = Size::new(16 * 1024);
+const HELPED_ROWS_MIN: Size = Size::new(2 * 1024);
+
+/// Has an idle thread give the rows of the kernel at some vertex to its readers on another lane. False if there is none.
+pub type Help<'a> = &'a dyn Fn(&Circuit, usize, &Batch) -> bool;
+pub const NO_HELP: Help = &|_, _, _| false;
+
 pub struct Run<'a> {
     pub circuit: &'a Circuit,
     pub flight: &'a mut Flight,
@@ -58,6 +68,7 @@ pub struct Run<'a> {
     owned: &'a [bool],
     room: Room,
     pub probe: &'a Probe,
+    help: Help<'a>,
     /// The vertex that emitted too many rows.
     runaway: Option<usize>,
     /// The vertex that the time since then is charged to.
@@ -79,9 +90,24 @@ impl<'a> Run<'a> {
         flight: &'a mut Flight,
         room: Room,
         probe: &'a Probe,
+        help: Help<'a>,
     ) -> Self {
         let (runaway, running, storing_nanos, unsound, tally, claims) = Default::default();
-        Self { circuit, flight, layout, owned, room, probe, runaway, running, storing_nanos, unsound, tally, claims }
+        Self {
+            circuit,
+            flight,
+            layout,
+            owned,
+            room,
+            probe,
+            help,
+            runaway,
+            running,
+            storing_nanos,
+            unsound,
+            tally,
+            claims,
+        }
     }
 
     /// Only those for this lane.
@@ -388,6 +414,12 @@ impl Emit for Emitter<'_, '_> {
         if self.is_exploding() {
             self.run.emit(port, &batch)?;
             return self.run.flush_gathered();
+        }
+        let wants_help =
+            this.kind == Kind::Kernel && self.rows > UNHELPED_ROWS.get() as u64 && batch.len() >= HELPED_ROWS_MIN.get();
+        if wants_help && (self.run.help)(self.run.circuit, self.vertex, &batch) {
+            self.run.probe.reads.add_rows(batch.len(), 0);
+            return Ok(());
         }
         // The rows of any other operator may be far wider than what it has stored.
         let emits_stored_rows = this.kind == Kind::FactIndex || this.owner.is_some();

@@ -1,5 +1,5 @@
 //! The tasks of one stage. Payloads are sorted by lane. Each lane then *opens* the stage, which gives its morsels, and *closes* it
-//! once those have run. The stage ends when all lanes have.
+//! once all lanes' morsels have run. Until then, a kernel that takes long may have the readers of any lane work on its rows.
 
 use std::any::Any;
 use std::cmp::Reverse;
@@ -15,14 +15,15 @@ use freshet_protocol::engine::{Halt, LazyPayloads, Next};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::step::{Remaining, Step};
 use freshet_protocol::work::Work;
-use freshet_rows::Malformed;
+use freshet_rows::{Batch, Malformed};
 use parking_lot::Mutex;
 
 use super::{End, Stages, dealing};
 use crate::blame::Probe;
+use crate::circuit::Circuit;
 use crate::crew::{Need, Task, Urgency};
 use crate::lane::{Closed, Lane, reading};
-use crate::run::{Agenda, Morsel, StageInput};
+use crate::run::{Agenda, Call, Duty, Morsel, StageInput};
 use crate::source::Reading;
 
 /// In place of a task's length. It is short, and others wait for it.
@@ -34,18 +35,21 @@ pub struct RunningStage {
     stage: usize,
     /// Those that have been made and have not ended.
     tasks: AtomicUsize,
-    /// By lane.
+    /// The morsels that have been made and have not ended, and the lanes that have yet to make theirs.
+    morsels: AtomicUsize,
+    /// These two are by lane.
+    opened: Mutex<Vec<Option<OpenLane>>>,
     closed: Mutex<Vec<Option<Closed>>>,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
     end: Mutex<Option<End>>,
 }
 
 /// A lane that has opened the stage.
+#[derive(Clone, Copy)]
 struct OpenLane {
-    index: usize,
     closes_alone: bool,
-    /// Those that have been made and have not ended.
-    morsels: AtomicUsize,
+    /// It may be given the rows of other lanes' kernels.
+    can_help: bool,
 }
 
 type Followers = Result<Vec<Task>, Halt>;
@@ -57,8 +61,9 @@ fn malformed(error: Malformed) -> Halt {
 impl RunningStage {
     pub fn new(stages: &Arc<Stages>, epoch: Epoch, stage: usize, end: End) -> Arc<Self> {
         let closed = Mutex::new((0..stages.lanes.len()).map(|_| None).collect());
+        let (morsels, opened) = (stages.lanes.len().into(), vec![None; stages.lanes.len()].into());
         let (stages, end) = (Arc::clone(stages), Some(end).into());
-        Self { stages, epoch, stage, tasks: 0.into(), closed, panic: None.into(), end }.into()
+        Self { stages, epoch, stage, tasks: 0.into(), morsels, opened, closed, panic: None.into(), end }.into()
     }
 
     /// It does nothing once any stage has halted.
@@ -144,26 +149,46 @@ impl RunningStage {
         let is_swapping = self.stages.settings.lock().is_swapping;
         let morsel_nanos = self.stages.crew.morsel_nanos().filter(|_| !is_swapping());
         let Agenda { morsels, closes_alone } = lane.open_stage(self.epoch, self.stage, input, morsel_nanos)?;
-        if morsels.is_empty() {
-            return Ok(vec![self.closing(index, closes_alone)]);
-        }
-        let open = Arc::new(OpenLane { index, closes_alone, morsels: 0.into() });
-        Ok(morsels.into_iter().map(|morsel| self.calling(&open, morsel)).collect())
+        let can_help = morsel_nanos.is_some() && lane.can_help(self.epoch);
+        self.opened.lock()[index] = Some(OpenLane { closes_alone, can_help });
+        Ok(self.after_morsel(index, morsels))
     }
 
-    fn calling(self: &Arc<Self>, open: &Arc<OpenLane>, Morsel { calls, claims, nanos }: Morsel) -> Task {
-        open.morsels.fetch_add(1, SeqCst);
-        let (open, index) = (Arc::clone(open), open.index);
+    /// The tasks for the morsels that follow from it, or else after the last those that close the stage.
+    fn after_morsel(self: &Arc<Self>, index: usize, more: Vec<Morsel>) -> Vec<Task> {
+        let tasks = more.into_iter().map(|morsel| self.calling(index, morsel)).collect();
+        if self.morsels.fetch_sub(1, SeqCst) > 1 {
+            return tasks;
+        }
+        let close = |(index, lane): (_, &Option<OpenLane>)| self.closing(index, lane.expect("all agree").closes_alone);
+        self.opened.lock().iter().enumerate().map(close).collect()
+    }
+
+    fn calling(self: &Arc<Self>, index: usize, Morsel { calls, claims, nanos }: Morsel) -> Task {
+        self.morsels.fetch_add(1, SeqCst);
         self.task(claims.map_or(Need::Lane(index), |it| Need::Part(index, it)), nanos, move |this, probe, need| {
             let (lanes, epoch) = (&this.stages.lanes, this.epoch);
+            let help = &|circuit: &Circuit, kernel, rows: &Batch| this.find_help(index, circuit, kernel, rows);
             let more = match need {
-                Need::Part(_, claims) => Lane::call_beside_others((lanes, index), epoch, probe, claims, calls)?,
-                _ => lanes.lock(index).call(epoch, probe, calls).map(|()| Vec::new())?,
+                Need::Part(_, claims) => Lane::call_beside_others((lanes, index), epoch, probe, (claims, help), calls)?,
+                _ => lanes.lock(index).call(epoch, probe, help, calls).map(|()| Vec::new())?,
             };
-            let mut followers = Vec::from_iter(more.into_iter().map(|morsel| this.calling(&open, morsel)));
-            followers.extend((open.morsels.fetch_sub(1, SeqCst) == 1).then(|| this.closing(index, open.closes_alone)));
-            Ok(followers)
+            let can_help = lanes.lock(index).can_help(epoch);
+            this.opened.lock()[index].iter_mut().for_each(|lane| lane.can_help &= can_help);
+            Ok(this.after_morsel(index, more))
         })
+    }
+
+    /// As [`crate::run::Help`], for a kernel on the lane with this index.
+    fn find_help(self: &Arc<Self>, index: usize, circuit: &Circuit, kernel: usize, rows: &Batch) -> bool {
+        let (opened, mut claims) = (self.opened.lock().clone(), Vec::new());
+        circuit.claim_readers(kernel, &mut claims);
+        let others =
+            (index + 1..opened.len()).chain(0..index).filter(|lane| opened[*lane].is_some_and(|it| it.can_help));
+        let Some(helper) = self.stages.crew.idle_lane(others, &claims) else { return false };
+        let calls = vec![Call { vertex: kernel, duty: Duty::Emit(rows.clone()) }];
+        self.stages.crew.add([self.calling(helper, Morsel { calls, claims: Some(claims), nanos: AT_ONCE })]);
+        true
     }
 
     fn closing(self: &Arc<Self>, index: usize, is_alone: bool) -> Task {
