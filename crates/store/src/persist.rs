@@ -43,7 +43,9 @@ const GOLDEN_RATIO: f64 = 1.618_034;
 const PACE_MAX: Duration = Duration::from_millis(500);
 const PACED_FOR: Duration = Duration::from_secs(4);
 
-/// After a throttled request, those that can wait go one after another, this far apart. That shrinks to nothing over the second
+/// A bucket refuses a single request now and then at any rate. A quota has been met once this share of the last few are refused.
+const QUOTA_SHARE: f64 = 0.2;
+/// After that, the requests that can wait go one after another, this far apart. That shrinks to nothing over the second
 /// time, which is long, since each time that they meet the quota again, urgent requests are refused too.
 const PATIENT_GAP_MAX: Duration = Duration::from_millis(500);
 const PATIENT_FOR: Duration = Duration::from_secs(30);
@@ -76,6 +78,7 @@ struct Record {
     throttled_share: f64,
     /// When the last of those was, and the pace that it left.
     throttled: Option<(Instant, Duration)>,
+    quota_met: Option<Instant>,
     /// When the last attempt of a patient request began.
     patient_turn: Option<Instant>,
     succeeded: Option<Instant>,
@@ -148,12 +151,15 @@ impl Record {
         if is_throttled {
             let wanted = PACE_MAX.mul_f64((self.throttled_share * 2.0).min(1.0));
             self.throttled = Some((Instant::now(), wanted.max(self.pace())));
+            if self.throttled_share > QUOTA_SHARE {
+                self.quota_met = Some(Instant::now());
+            }
         }
     }
 
     fn patient_gap(&self) -> Duration {
         let left = |since: Instant| PATIENT_FOR.saturating_sub(since.elapsed()).div_duration_f64(PATIENT_FOR);
-        self.throttled.map_or(Duration::ZERO, |(since, _)| PATIENT_GAP_MAX.mul_f64(left(since)))
+        self.quota_met.map_or(Duration::ZERO, |since| PATIENT_GAP_MAX.mul_f64(left(since)))
     }
 
     /// It shrinks steadily, so that the rate of requests comes back to the quota from below.
@@ -244,7 +250,7 @@ impl Lane {
         }
     }
 
-    /// As [`Lane::persist`]. A patient request is hedged only while no request is throttled.
+    /// As [`Lane::persist`]. A patient request is hedged only while no quota has been met.
     pub async fn persist_as<T, F>(&self, urgency: Urgency, bytes: usize, request: impl Fn() -> F) -> T
     where
         F: Future<Output = object_store::Result<T>>,
@@ -388,6 +394,19 @@ mod tests {
             merged = timeout(Duration::from_secs(300), merge) => merged.expect("the merge ends"),
             () = results => {}
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_single_refusal_does_not_slow_the_reads_that_can_wait() {
+        let (lane, began) = (Lane::new(true), Instant::now());
+        let request = || async {
+            let refusal = object_store::Error::Generic { store: "test", source: "status code: 503".into() };
+            if lane.requests() == 50 { Err(refusal) } else { Ok(()) }
+        };
+        for _ in 0..100 {
+            lane.persist_as(Urgency::Patient, 0, request).await;
+        }
+        assert!(lane.requests() == 101 && began.elapsed() <= BACKOFF_MIN);
     }
 
     /// How many attempts 64 requests at once take, and how long, if the first attempts and the later ones take so many seconds.
