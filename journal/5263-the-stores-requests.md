@@ -7,6 +7,7 @@ At half of the usual read quota, a merge of pages held results up for 7 to 10 s.
 A request is now urgent or *patient*. After the store has throttled a fifth of the last few reads, a process's patient attempts go one after another and are not hedged. The gap between two falls from 500 ms to nothing over 30 s. That is in the one place where requests are retried, so it covers merges, the collector, listings, preloads and copies.
 Narrowing `Bulk`'s window was the first idea. It would not have held back the retries that are in flight, nor the collector's single reads.
 The first version left half of `Store::pace` between two, and results were still 3.6 s late. By the code, that gap is short while few requests are refused, and ends after 4 s, when 64 reads meet the quota at once.
+This one gave 2.5 s, against the case's limit of 3 s, in one run on a saturated machine.
 A refused read is followed by no HEAD, and retries have jitter. The jitter comes from a count, so that a simulation repeats.
 
 ## Keys
