@@ -1,6 +1,6 @@
 //! Finds the relations of which a plan needs only the rows that match those of another.
 
-use freshet_plan::{Expr, JoinKind, Op, Plan};
+use freshet_plan::{Expr, ExprKind, JoinKind, Op, Plan, Value};
 use freshet_protocol::results::Source;
 use freshet_rows::lookup::column_of;
 
@@ -33,10 +33,17 @@ pub fn links(plan: &Plan, sources: &[Source]) -> Vec<Link> {
 
 /// The same for values that the statement lists, as in `VALUES` or an array. Each link has the plan that gives them.
 pub fn listed_links(plan: &Plan, sources: &[Source]) -> Vec<(Plan, (Source, usize))> {
+    const SERIES_BOUND_MAX: i64 = 65_536;
     fn is_listed(plan: &Plan) -> bool {
-        let is_passed_on =
-            matches!(plan.op, Op::Filter(_) | Op::Project(_) | Op::Unnest(_) | Op::TopN(_) | Op::Union | Op::Join(_));
-        matches!(plan.op, Op::Values(_) | Op::Now) || is_passed_on && plan.inputs.iter().all(is_listed)
+        let is_itself = match &plan.op {
+            // Several arrays are unnested side by side as a series of their positions.
+            Op::Series { start, stop, .. } => [start, stop].iter().all(
+                |it| matches!(it.kind, ExprKind::Literal(Value::Int(bound)) if (0..=SERIES_BOUND_MAX).contains(&bound)),
+            ),
+            Op::Filter(_) | Op::Project(_) | Op::Unnest(_) | Op::TopN(_) | Op::Union | Op::Join(_) => true,
+            op => matches!(op, Op::Values(_) | Op::Now),
+        };
+        is_itself && plan.inputs.iter().all(is_listed)
     }
     let mut found = Vec::from_iter(plan.inputs.iter().flat_map(|input| listed_links(input, sources)));
     let Op::Join(join) = &plan.op else { return found };

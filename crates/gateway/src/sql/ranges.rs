@@ -2,9 +2,10 @@
 //!
 //! A query notes the least and greatest value of each column that it tests, in each slice that it reads. Slices never change,
 //! so later queries on this gateway can go by that. Events mostly arrive in the order of their times, so a query for
-//! some hours then reads only those hours, and what has arrived since the last query.
+//! some hours then reads only those hours, and what has arrived since the last query. One for the first few rows in an order
+//! also skips the slices whose rows all come after those that it has found.
 
-use std::collections::HashMap;
+use std::collections::{BinaryHeap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -12,14 +13,16 @@ use arrow::array::ArrayRef;
 use freshet_plan::Type;
 use freshet_protocol::work::Slice;
 use freshet_protocol::{Extent, TableId};
-use freshet_rows::Codec;
-use freshet_rows::lookup::{Condition, Test};
+use freshet_rows::lookup::{Condition, Lookup, NULL, SortColumn, Test};
+use freshet_rows::{Batch, Codec};
 use tokio::time::Instant;
 
 /// They take about 20 MiB.
 const RANGES_MAX: usize = 200_000;
 /// Once there are that many, no more are noted for so long, and then all are forgotten.
 const FULL_TIME: Duration = Duration::from_secs(600);
+/// A query for more of the first rows skips no slices by its order.
+const FIRST_ROWS_MAX: u64 = 10_000;
 
 /// A table's column, in the slice at some place in a block.
 type Place = (TableId, u16, Extent, u16);
@@ -40,13 +43,57 @@ pub(super) struct Ranges {
 
 /// One query's use of them.
 pub(super) struct RangeFilter {
-    pub ranges: Arc<Mutex<Ranges>>,
-    pub table: TableId,
-    /// Every row that matters passes these.
-    pub conditions: Vec<Condition>,
+    ranges: Arc<Mutex<Ranges>>,
+    table: TableId,
+    /// Every row that matters passes these. None has several columns.
+    conditions: Vec<Condition>,
+    first: Option<First>,
+}
+
+/// Only so many of the rows that pass the conditions matter, and any that tie with them.
+struct First {
+    by: SortColumn,
+    limit: usize,
+    /// The least ranks so far, of rows that have a value.
+    found: Mutex<BinaryHeap<Head>>,
+}
+
+impl First {
+    /// A row with a lower one comes sooner.
+    fn rank(&self, head: Head) -> Head {
+        if self.by.descending { head.map(|byte| !byte) } else { head }
+    }
+
+    fn found(&self) -> MutexGuard<'_, BinaryHeap<Head>> {
+        self.found.lock().expect("its holders do not panic")
+    }
+
+    fn is_past(&self, (least, most): (Head, Head)) -> bool {
+        let (found, best) = (self.found(), self.rank(least).min(self.rank(most)));
+        most < head(NULL) && found.len() == self.limit && found.peek().is_some_and(|last| *last < best)
+    }
 }
 
 impl RangeFilter {
+    pub fn new(ranges: Arc<Mutex<Ranges>>, table: TableId, lookup: &Lookup) -> RangeFilter {
+        let mut conditions = lookup.conditions.clone();
+        conditions.retain(|it| matches!(it.test, Test::Between { .. } | Test::OneOf(_)));
+        let first = match (lookup.order.first(), lookup.limit) {
+            (Some(&by @ SortColumn { is_spelled: false, from: None, .. }), Some(limit @ ..=FIRST_ROWS_MAX))
+                if conditions.len() == lookup.conditions.len() =>
+            {
+                Some(First { by, limit: limit as usize, found: Mutex::default() })
+            }
+            _ => None,
+        };
+        RangeFilter { ranges, table, conditions, first }
+    }
+
+    /// Those that it must be shown.
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        self.conditions.iter().map(|it| it.column).chain(self.first.iter().map(|it| it.by.column))
+    }
+
     fn ranges(&self) -> MutexGuard<'_, Ranges> {
         self.ranges.lock().expect("its holders do not panic")
     }
@@ -57,24 +104,47 @@ impl RangeFilter {
     }
 
     pub fn skips(&self, slice: &Slice) -> bool {
-        let ranges = self.ranges();
-        self.conditions.iter().any(|condition| {
-            let Some((least, most)) = self.place(slice, condition.column).and_then(|it| ranges.known.get(&it)) else {
-                return false;
-            };
-            match &condition.test {
-                Test::Between { from, below } => *most < head(from) || head(below) < *least,
-                Test::OneOf(values) => {
-                    values.get(values.partition_point(|it| head(it) < *least)).is_none_or(|it| *most < head(it))
-                }
-                _ => false,
+        let range = |column| self.ranges().known.get(&self.place(slice, column)?).copied();
+        let fails = |it: &Condition| match (&it.test, range(it.column)) {
+            (Test::Between { from, below }, Some((least, most))) => most < head(from) || head(below) < least,
+            (Test::OneOf(values), Some((least, most))) => {
+                values.get(values.partition_point(|it| head(it) < least)).is_none_or(|it| most < head(it))
             }
-        })
+            _ => false,
+        };
+        self.conditions.iter().any(fails)
+            || self.first.as_ref().is_some_and(|first| range(first.by.column).is_some_and(|it| first.is_past(it)))
     }
 
-    pub fn note(&self, slice: &Slice, types: &[Type], columns: &[ArrayRef]) {
-        for condition in self.conditions.iter().filter(|it| matches!(it.test, Test::Between { .. } | Test::OneOf(_))) {
-            let (at, ranges) = (condition.column, self.ranges());
+    /// Takes rows that the query gets.
+    pub fn note_rows(&self, types: &[Type], rows: &Batch) {
+        let Some(first) = &self.first else { return };
+        let keys = |at: usize| Codec::keys(&types[at..=at]).encode(&rows.columns[at..=at], rows.len());
+        let (tested, mut found) =
+            (Vec::from_iter(self.conditions.iter().map(|it| keys(it.column))), first.found().clone());
+        let passes = |row| {
+            self.conditions.iter().zip(&tested).all(|(condition, keys)| match &condition.test {
+                Test::Between { from, below } => (&from[..]..&below[..]).contains(&keys.get(row)),
+                Test::OneOf(values) => values.binary_search_by(|it| it[..].cmp(keys.get(row))).is_ok(),
+                _ => false,
+            })
+        };
+        let values = keys(first.by.column);
+        // The newest rows are mostly the ones that are wanted, and they come last.
+        for row in (0..rows.len()).rev().filter(|row| values.get(*row) != NULL && passes(*row)) {
+            let rank = first.rank(head(values.get(row)));
+            if found.len() < first.limit {
+                found.push(rank);
+            } else if let Some(mut last) = found.peek_mut().filter(|last| rank < **last) {
+                *last = rank;
+            }
+        }
+        *first.found() = found;
+    }
+
+    pub fn note_slice(&self, slice: &Slice, types: &[Type], columns: &[ArrayRef]) {
+        for at in self.columns() {
+            let ranges = self.ranges();
             let is_full = ranges.full_since.is_some_and(|since| since.elapsed() < FULL_TIME);
             let Some(place) = self.place(slice, at).filter(|it| !is_full && !ranges.known.contains_key(it)) else {
                 continue;

@@ -151,18 +151,20 @@ impl Decoder {
             take(self.sieve.iter().fold(self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)), widen))?;
         }
         let Keeper::Store { watermark_column } = self.keeper else { return Ok(()) };
-        let is_tested = |at| self.ranges.iter().flat_map(|it| &it.conditions).any(|it| it.column == at);
+        let is_tested = |at| self.ranges.iter().flat_map(|it| it.columns()).any(|it| it == at);
         let is_read = |at| self.sieve.as_ref().is_none_or(|sieve| sieve.columns.binary_search(&at).is_ok());
         let is_wanted = |at| is_read(at) || is_tested(at) || watermark_column == Some(at);
         for (bytes, (slice, watermark)) in pages.iter().filter_map(|page| Some((&page.bytes, page.stored?))) {
             let columns = decode_columns(bytes.clone(), &self.types, is_wanted).map_err(Error::internal)?;
-            self.ranges.iter().for_each(|ranges| ranges.note(&slice, &self.types, &columns));
+            self.ranges.iter().for_each(|ranges| ranges.note_slice(&slice, &self.types, &columns));
             let len = columns[0].len();
             for rows in Batch::inserts(columns, len).chunks() {
-                take(match watermark_column.zip(watermark) {
+                let rows = match watermark_column.zip(watermark) {
                     Some((column, watermark)) => without_late_rows(&rows, column, watermark),
                     None => rows,
-                })?;
+                };
+                self.ranges.iter().for_each(|ranges| ranges.note_rows(&self.types, &rows));
+                take(rows)?;
             }
         }
         Ok(())

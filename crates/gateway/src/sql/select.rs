@@ -284,8 +284,7 @@ impl Running {
                 let source = inputs[at].source;
                 let sieve = sieve(&select.plan, &inputs[at]);
                 if let (Source::Table(table), Keeper::Store { .. }) = (source, inputs[at].keeper) {
-                    let conditions = sieve.lookup.conditions.clone();
-                    inputs[at].ranges = Some(RangeFilter { ranges: ranges.clone(), table, conditions }.into());
+                    inputs[at].ranges = Some(RangeFilter::new(ranges.clone(), table, &sieve.lookup).into());
                 }
                 inputs[at].sieve = Some(sieve);
                 if is_only && version.has_ordered_index(source) {

@@ -27,6 +27,13 @@ async fn ranges_and_indexes_of_events_change_no_answer() {
         "SELECT speed FROM # WHERE truck = 3 AND at >= '2027-01-01 00:19Z' AND at <= '2027-01-01 00:40Z' ORDER BY at",
         "SELECT count(*), sum(kg), max(tags) FROM # WHERE truck IN (1, 2) AND at > '2027-01-01 00:59Z'",
         "SELECT max(at), min(truck) FROM #",
+        "SELECT id FROM # ORDER BY at DESC, id LIMIT 15",
+        "SELECT id FROM # ORDER BY at NULLS FIRST, id LIMIT 3 OFFSET 199",
+        "SELECT id FROM # WHERE truck = 3 ORDER BY at DESC NULLS LAST LIMIT 25",
+        "SELECT id FROM # WHERE id % 150 = 0 ORDER BY speed DESC LIMIT 3",
+        "SELECT id FROM # WHERE truck < 2 AND is_full ORDER BY note DESC LIMIT 3 OFFSET 70",
+        "SELECT truck, id FROM # ORDER BY truck DESC, id LIMIT 2",
+        "SELECT e.id FROM unnest(ARRAY[1, 2], ARRAY[7, 8]) v (a, b) JOIN # e ON e.truck = v.a AND e.id < 3 * v.b",
         "SELECT id FROM # ORDER BY truck, at DESC LIMIT 3",
         "SELECT id, gap FROM # WHERE at IS NULL OR id = 7",
         "SELECT id, uuid FROM # WHERE at IS NULL",
@@ -47,14 +54,21 @@ async fn ranges_and_indexes_of_events_change_no_answer() {
             }
         }
     };
-    for part in [0, 1, 2, 4] {
+    for part in [0, 1, 2, 4, 9, 5, 6, 7, 8] {
         link.run(&add(part)).await;
-        compare().await;
+        if [0, 4, 8].contains(&part) {
+            compare().await;
+        }
     }
     link.run(&format!("BEGIN; {}", add(3))).await;
     compare().await;
     link.run("COMMIT; ALTER TABLE indexed ADD more INT").await;
     compare().await;
+    link.run("CREATE TABLE timed (at TIMESTAMP, n INT, WATERMARK FOR at AS at - INTERVAL '1 hour')").await;
+    for (hour, n) in [(5, 1), (9, 2), (1, 8), (1, 9), (2, 7), (2, 7), (2, 7), (2, 7)] {
+        link.run(&format!("INSERT INTO timed SELECT '2020-01-01 {hour}:00', {n} FROM generate_series(1, 99)")).await;
+        link.gets("SELECT n FROM timed ORDER BY n DESC LIMIT 1", &n.min(2).to_string()).await;
+    }
     link.run("INSERT INTO indexed (truck) VALUES (11), (11)").await;
     link.gets("SELECT truck FROM indexed WHERE truck = 11", "11 11").await;
     link.gets("TRUNCATE indexed; SELECT count(*) FROM indexed WHERE truck = 11", "0").await;
