@@ -19,6 +19,7 @@ impl Session {
     /// Aborts the transaction, and adds to the error what the request has changed all the same. Each front end must pass
     /// every error through this.
     pub fn fail(&mut self, mut error: Error) -> Error {
+        self.transaction.ahead = Default::default();
         match self.settings.is_in_transaction() {
             true => self.transaction.is_failed = true,
             false => self.roll_back(),

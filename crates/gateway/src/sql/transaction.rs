@@ -103,7 +103,6 @@ impl Transaction {
             }
         }
         self.put_off.retain(|it| it.step < changes);
-        self.ahead = Default::default();
         self.ddl.take_if(|ddl| ddl.runs.is_empty());
         self.is_failed = false;
     }

@@ -9,7 +9,7 @@ async fn a_pipeline_gets_the_replies_of_single_statements_and_loses_no_update() 
     let mut cluster = Cluster::start("SELECT 1").await;
     let address = conninfo(listen(&mut cluster, |_| {}).await, "");
     let run = |check| succeeds(python("pipelines_client.py", check, &address));
-    tokio::join!(run("replies"), run("conflicts"));
+    tokio::join!(run("replies"), run("failure"), run("conflicts"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,8 @@
 """A pipeline's writes to single rows are applied together, and its client can't tell. Usage: pipelines_client.py CHECK CONNINFO"""
 
+import os
 import random
+import select
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -48,6 +50,27 @@ def check_replies(link):
         assert got == [replies(link, [it])[0] for it in statements[: len(got)]], statements
         assert has_failed or len(got) == len(statements) and rows == link.execute("SELECT * FROM t ORDER BY id").fetchall()
         link.execute("COMMIT")
+
+
+def check_failure(link):
+    """A run has been applied when one of its statements fails in the protocol, and none of that may stay."""
+    link.execute("CREATE TABLE f (id INT)")
+    link.pgconn.prepare(b"add", b"INSERT INTO f VALUES (1)")
+    link.execute("BEGIN; INSERT INTO f VALUES (0); SAVEPOINT s;" + "".join(f"DECLARE c{n} CURSOR FOR SELECT 1;" for n in range(15)))
+
+    def message(kind, body=b""):
+        return kind + (len(body) + 4).to_bytes(4) + body
+
+    # The second portal is one too many.
+    requests = [message(b"B", portal + b"\0add\0" + bytes(6)) + message(b"E", portal + bytes(5)) for portal in (b"p", b"", b"")]
+    os.write(link.fileno(), b"".join(requests) + message(b"S"))
+    got = b""
+    while not got.endswith(message(b"Z", b"E")):
+        select.select([link], [], [])
+        got += os.read(link.fileno(), 4096)
+    assert got.count(b"INSERT 0 1") == 1 and b"54000" in got
+    link.execute("ROLLBACK TO s; COMMIT")
+    assert link.execute("TABLE f").fetchall() == [(0,)]
 
 
 def check_conflicts(link):
