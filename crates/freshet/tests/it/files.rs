@@ -40,7 +40,7 @@ async fn a_file_gives_all_its_values_or_says_why_not() {
     assert!(said.contains("\"home_port\"") && said.contains("\"harbour\""), "{said}");
 
     for (name, bytes, cause) in [
-        ("a.tsv", &b"id\thome_port\n9\tOslo\n"[..], "tabs"),
+        ("a.psv", &b"id|home_port\n9|Oslo\n"[..], "vertical bars"),
         ("b.csv", b"\xff\xfei\0d\0\r\0\n\x009\0\r\0\n\0", "UTF-16"),
         ("c.csv.gz", b"\x1f\x8b\x08\0\0\0\0\0", "gzip"),
         ("d.parquet", b"\x1f\x8b\x08\0\0\0\0\0", "gzip"),
