@@ -27,7 +27,7 @@ pub struct Change<'a> {
 pub fn send(outbox: &mut Outbox, vnode: Vnode, tag: u8, key: &[u8], row: &[u8], count: i64) {
     if key.len() < 0x80 && count.unsigned_abs() < 0x40 {
         // Each of these is a varint of one byte.
-        outbox.send_short(vnode, [tag, ((count << 1) ^ (count >> 63)) as u8, key.len() as u8], key, row);
+        outbox.send_short(vnode, [&[tag, ((count << 1) ^ (count >> 63)) as u8, key.len() as u8], key, row]);
     } else {
         outbox.send(vnode, &[&head(tag, key, count), key, row]);
     }

@@ -238,10 +238,10 @@ impl<'a> Outbox<'a> {
         self.payloads.put(self.node, self.owners, vnode, parts);
     }
 
-    /// As [`Outbox::send`] of these three parts, and quicker if they are short.
+    /// As [`Outbox::send`] of these three parts, and quicker if they are short. One whose length is a constant costs next to nothing.
     #[inline(always)]
-    pub fn send_short(&mut self, vnode: Vnode, head: [u8; 3], key: &[u8], row: &[u8]) {
-        let len = head.len() + key.len() + row.len();
+    pub fn send_short(&mut self, vnode: Vnode, [first, second, third]: [&[u8]; 3]) {
+        let len = first.len() + second.len() + third.len();
         if let Some(owner) = self.owners.get(vnode.index())
             && let Payload { bytes, run: Some((node, start)), .. } = &mut self.payloads.0[owner.index()]
             && *node == self.node
@@ -249,12 +249,10 @@ impl<'a> Outbox<'a> {
             && len < 0x80
         {
             let [low, high] = vnode.0.to_le_bytes();
-            varint::put_prefix(bytes, [low, high, len as u8, head[0], head[1], head[2]], 6);
-            freshet_state::append(bytes, key);
-            freshet_state::append(bytes, row);
+            freshet_state::append_all(bytes, [&[low, high, len as u8], first, second, third]);
             self.sent += 3 + len;
         } else {
-            self.send(vnode, &[&head, key, row]);
+            self.send(vnode, &[first, second, third]);
         }
     }
 

@@ -126,3 +126,37 @@ fn a_new_reader_of_an_old_ranking_is_right() {
     ranking(0, 2).check(&mut local, "first", &rows);
     ranking(1, 1).check(&mut local, "second", &rows);
 }
+
+/// A ranking dismisses most groups without computing their sort keys. The other view has no limit, and so computes all of them.
+#[test]
+fn no_group_is_dismissed_that_belongs_among_the_first() {
+    let float =
+        "CASE x WHEN 9 THEN CASE g % 997 WHEN 0 THEN 'NaN' WHEN 1 THEN 'Infinity' WHEN 2 THEN '-Infinity' END::FLOAT
+                 ELSE (x - 4) * 0.1::FLOAT * (at % 50) END";
+    let arguments = ["nullif(x, 3) - 5", "at", "(x * 0.01 - 0.03)::NUMERIC(9, 2)", float, &format!("({float})::REAL")];
+    let scores = ["sum", "avg", "min", "max"].map(|call| arguments.map(|argument| format!("{call}({argument})")));
+    for (seed, order) in ["DESC", "ASC", "DESC NULLS LAST", "ASC NULLS FIRST"].into_iter().enumerate() {
+        let (mut local, mut rng) = (Local::maybe_spilling(2, seed as u64), SmallRng::seed_from_u64(seed as u64));
+        let mut rows = Rows::new();
+        local.define(TABLE);
+        for (n, score) in scores.as_flattened().iter().enumerate() {
+            // Each has groups of its own, or it would share a ranking in which most groups are near some top.
+            local.define(&format!(
+                "CREATE MATERIALIZED VIEW all_{n} AS SELECT g / 20 AS g, {n} AS n, {score} AS score FROM t GROUP BY 1;
+                 CREATE MATERIALIZED VIEW ranked_{n} AS SELECT g FROM (SELECT g, row_number() OVER (ORDER BY score {order}, g) AS place
+                     FROM all_{n}) r WHERE place + 0 * place <= 30;
+                 CREATE MATERIALIZED VIEW top_{n} AS SELECT g / 20 AS g FROM t GROUP BY g / 20, g / 20 / {} ORDER BY {score} {order}, 1 LIMIT 30",
+                n + 2
+            ));
+        }
+        for _ in 0..5 {
+            write(&mut local, &mut rows, &mut rng, 1500);
+            local.settle();
+            for (n, score) in scores.as_flattened().iter().enumerate() {
+                let expected = local.select(&format!("ranked_{n}"));
+                assert_eq!(expected.as_ref().map(Vec::len), Ok(30));
+                assert_eq!(local.select(&format!("top_{n}")), expected, "{score} {order}");
+            }
+        }
+    }
+}

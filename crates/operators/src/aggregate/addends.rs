@@ -13,6 +13,10 @@ use super::exact::Exact;
 use super::tallies::Tally;
 use crate::select::{Column, Evaluated, Part, bounds, gather};
 
+/// Up to so many groups have each sum in so many parts while rows are added.
+const BANKED_GROUPS_MAX: usize = 64;
+const BANKS: usize = 4;
+
 /// What is taken of each value.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Summand {
@@ -318,7 +322,20 @@ fn accumulate_rows<T: Copy + Default + AddAssign>(
         }
         return *only += sum;
     }
-    for at in 0..groups.len() {
+    let mut done = 0;
+    if sums.len() <= BANKED_GROUPS_MAX && groups.len() >= 4 * BANKED_GROUPS_MAX {
+        // An addition has to wait for the last one to the same sum, so neighbouring rows add to different ones.
+        let mut banks = [[T::default(); BANKS]; BANKED_GROUPS_MAX];
+        let [rows, groups] = [rows, groups].map(|all| all.as_chunks::<BANKS>().0);
+        for ((rows, weights), groups) in rows.iter().zip(weights.as_chunks::<BANKS>().0).zip(groups) {
+            for bank in 0..BANKS {
+                banks[groups[bank] as usize % BANKED_GROUPS_MAX][bank] += addend(rows[bank] as usize, weights[bank]);
+            }
+        }
+        sums.iter_mut().zip(&banks).for_each(|(sum, banks)| banks.iter().for_each(|part| *sum += *part));
+        done = groups.len() * BANKS;
+    }
+    for at in done..groups.len() {
         sums[groups[at] as usize] += addend(rows[at] as usize, weights[at]);
     }
 }

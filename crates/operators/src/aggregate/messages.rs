@@ -45,7 +45,7 @@ impl<'a> PartialRecords<'a> {
     pub(super) fn send(self, limit: impl Fn(&[u8], u8) -> Option<usize>, outbox: &mut Outbox) {
         let spread = Spread::new(outbox.placement());
         for (entropy, key, record) in self.iter() {
-            outbox.send(spread.vnode(key, entropy, limit(key, entropy)), &[record]);
+            outbox.send_short(spread.vnode(key, entropy, limit(key, entropy)), [record, &[], &[]]);
         }
     }
 

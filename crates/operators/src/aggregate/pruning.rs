@@ -143,9 +143,9 @@ impl<'a> Pruning<'a> {
         Ok(())
     }
 
-    /// For each output, the greatest rank that it may show. Only [`Pruning::admit`] and [`Pruning::close`] change those.
-    pub fn greatest_ranks(&self) -> impl Iterator<Item = i64> {
-        self.cache.outputs.iter().map(|output| if output.bound.key.is_some() { output.bound.rank } else { i64::MAX })
+    /// That of each output. Only [`Pruning::admit`] and [`Pruning::close`] change them.
+    pub fn bounds(&self) -> impl Iterator<Item = &Bound> {
+        self.cache.outputs.iter().map(|output| &output.bound)
     }
 
     /// Passes on those of these changes that are shown.

@@ -43,6 +43,12 @@ impl Unfinished {
         self.rows.len()
     }
 
+    /// Makes room for so many rows of a usual size.
+    pub fn reserve(&mut self, rows: usize) {
+        self.rows.reserve(rows + 1);
+        self.bytes.reserve(48 * rows);
+    }
+
     #[inline]
     pub fn push(&mut self, vnode: Vnode, key: &[u8], shown: &[u8], count: i64) {
         self.rows.push(Row { key: self.bytes.len(), state: self.bytes.len() + key.len(), count, vnode });

@@ -103,7 +103,8 @@ impl Operator for Totals {
         }
         let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE.get() } else { BATCH_ROWS.get() };
         let (mut changed, mut new, mut parts) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
-        let mut bounds = Vec::from_iter(pruning.iter().flat_map(Pruning::greatest_ranks));
+        changed.reserve((2 * keys.len()).min(rows_at_once));
+        sieve.iter_mut().for_each(|sieve| sieve.set_bounds(pruning.iter().flat_map(Pruning::bounds)));
         for (at, (&key, &latest)) in keys.iter().zip(latest).enumerate() {
             groups.look_ahead(keys, at);
             groups.update(key, |old, state| {
@@ -118,7 +119,7 @@ impl Operator for Totals {
                     let sieve = sieve.as_ref().filter(|_| new.stays_modest);
                     for (shown, count) in [(before, -1), (after, 1)] {
                         if let Some(shown) = shown
-                            && !sieve.is_some_and(|sieve| sieve.is_past(schema, shown, &bounds))
+                            && !sieve.is_some_and(|sieve| sieve.is_past(schema, shown))
                         {
                             changed.push(key.vnode(), key.bytes(), shown, count);
                         }
@@ -130,7 +131,7 @@ impl Operator for Totals {
             });
             if changed.len() >= rows_at_once {
                 emit(schema, rankings, &mut changed, pruning.as_mut(), &groups, out)?;
-                bounds = Vec::from_iter(pruning.iter().flat_map(Pruning::greatest_ranks));
+                sieve.iter_mut().for_each(|sieve| sieve.set_bounds(pruning.iter().flat_map(Pruning::bounds)));
             }
         }
         if new.is_impossible {

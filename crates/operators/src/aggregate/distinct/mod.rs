@@ -94,7 +94,8 @@ impl Operator for Distinct {
             } else {
                 spread.vnode(block, entropy, None)
             };
-            outbox.send(vnode, &[without_value, &[if self.paging == Paging::None { value.marked() } else { value.0 }]]);
+            let last = if self.paging == Paging::None { value.marked() } else { value.0 };
+            outbox.send_short(vnode, [without_value, &[last], &[]]);
         }
     }
 
