@@ -101,6 +101,8 @@ enum Pass {
     AggregateKeptKeys,
     /// Moves semi and anti joins towards the sources.
     SinkSemiJoins,
+    /// Gives each term that a filter compares with `now()` a join of its own.
+    PartTerms,
     /// Has the filters of small tables without keys drop rows before the joins ahead of them.
     ReduceJoins,
     /// Moves limits below left lookups and moving bounds.
@@ -148,6 +150,7 @@ const PASSES: &[Pass] = &[
     Pass::SplitClockJoins,
     Pass::AggregateKeptKeys,
     Pass::SinkSemiJoins,
+    Pass::PartTerms,
     Pass::ReduceJoins,
     Pass::LimitEarly,
     Pass::SplitAlternatives,
@@ -246,6 +249,7 @@ impl Optimizer<'_, '_> {
             Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
             Pass::AggregateKeptKeys => kept_keys::aggregate_kept_keys(context, rel),
             Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
+            Pass::PartTerms => moving::part_terms(context, rel),
             Pass::ReduceJoins => reducers::reduce_joins(context, rel),
             Pass::LimitEarly => early_limits::limit_early(context, rel),
             Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,

@@ -6,6 +6,8 @@
 //! else, as in `GROUP BY at > now() - '1 hour'`. Each row is repeated once for each possible outcome, and a semi join
 //! keeps the copy whose outcome is the true one.
 
+use std::collections::BTreeMap;
+
 use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
 use freshet_scalar::{can_fail, is_tame};
 
@@ -29,48 +31,52 @@ pub fn settle_moving_values(context: &Context, mut rel: Rel) -> Result<Rel> {
             rel = attempt;
         }
     }
-    part_terms(context, rel)
+    Ok(rel)
 }
 
 /// A semi join keeps its rows in one order, and so can follow `now()` past only one of a row's terms. This gives each other term
 /// a join of its own, as in `starts <= now() AND ends > now()`.
-fn part_terms(context: &Context, mut rel: Rel) -> Result<Rel> {
-    rel.inputs = rel.inputs.into_iter().map(|input| part_terms(context, input)).collect::<Result<_>>()?;
-    let Some(kind @ (JoinKind::Semi | JoinKind::Anti)) = rel.join_kind() else { return Ok(rel) };
+pub fn part_terms(context: &Context, rel: Rel) -> Rel {
+    let rel = rel.map_inputs(|input| part_terms(context, input));
+    let Some(kind @ (JoinKind::Semi | JoinKind::Anti)) = rel.join_kind() else { return rel };
     // Any part of such a condition may be evaluated for any row.
     if rel.inputs[1].op != Op::Now || !rel.conjuncts().iter().all(is_tame_throughout) {
-        return Ok(rel);
+        return rel;
     }
     let (mut rows, now, conjuncts) = rel.into_sides();
     let (steady, moving, present) = (rows.ids(), now.ids(), now.present(context));
-    let (mut first, mut on, mut marks) = (None, Vec::new(), Vec::<Mark>::new());
-    let mut of_other_term = |part: &Expr| {
-        let comparison = as_comparison(part, &steady, &moving)?;
-        let term = unshifted(&args(&comparison)[0]);
-        (first.get_or_insert_with(|| term.clone()) != term).then_some(comparison)
+    let term = |comparison: &Expr| unshifted(&args(comparison)[0]).clone();
+    let terms = |conjunct: &Expr| {
+        let mut terms = Vec::new();
+        replace(conjunct, &mut |part| {
+            as_comparison(part, &steady, &moving).inspect(|it| _ = intern(&mut terms, term(it)))
+        });
+        terms
     };
-    // Whole conjuncts are the cheaper ones to part, so the first term is one from within another conjunct, if there is any.
-    let (whole, nested): (Vec<_>, Vec<_>) =
-        conjuncts.into_iter().partition(|it| kind == JoinKind::Semi && as_comparison(it, &steady, &moving).is_some());
-    for conjunct in nested {
-        on.push(replace(&conjunct, &mut |part| {
-            let comparison = of_other_term(part)?;
-            Some(Mark::of(context, comparison, &present, &mut marks).outcome())
-        }));
-    }
-    for conjunct in whole {
-        if of_other_term(&conjunct).is_none() {
-            on.push(conjunct);
-            continue;
+    // A conjunct over one term is the cheaper one to part, so the join keeps a term of one that has several, if there is any.
+    let Some(kept) = conjuncts.iter().map(terms).rev().max_by_key(Vec::len).and_then(|terms| terms.into_iter().next())
+    else {
+        return rows.join(kind, now, conjuncts);
+    };
+    let (mut on, mut parted, mut marks) = (Vec::new(), BTreeMap::<Expr, Vec<Expr>>::new(), Vec::new());
+    for conjunct in conjuncts {
+        match &terms(&conjunct)[..] {
+            [only] if kind == JoinKind::Semi && *only != kept => parted.entry(only.clone()).or_default().push(conjunct),
+            _ => on.push(replace(&conjunct, &mut |part| {
+                let comparison = as_comparison(part, &steady, &moving).filter(|it| term(it) != kept)?;
+                Some(Mark::of(context, comparison, &present, &mut marks).outcome())
+            })),
         }
+    }
+    for conjuncts in parted.into_values() {
         let (mut now, new_id) = (now.clone(), context.renumbering(&moving));
         now.rename(&new_id);
-        rows = rows.join(JoinKind::Semi, now, vec![conjunct.remap(&new_id)]);
+        rows = rows.join(JoinKind::Semi, now, conjuncts.iter().map(|conjunct| conjunct.remap(&new_id)).collect());
     }
     for mark in marks {
         rows = mark.apply(context, rows, now.clone());
     }
-    Ok(rows.join(kind, now, on))
+    rows.join(kind, now, on)
 }
 
 /// As [`is_tame`], for a condition.

@@ -1,6 +1,7 @@
 CREATE TABLE users (id INT PRIMARY KEY, region TEXT, email TEXT, phone TEXT);
 CREATE TABLE orders (id BIGINT PRIMARY KEY, buyer INT, amount INT NOT NULL);
 CREATE TABLE events (at TIMESTAMP, who INT, contact TEXT);
+CREATE TABLE shifts (who INT, starts TIMESTAMP, ends TIMESTAMP);
 
 EXPLAIN SELECT e.at FROM events e, orders o, users u WHERE u.id = e.who AND o.buyer = u.id AND u.region = 'north';
 EXPLAIN SELECT u.id FROM users u, orders o WHERE (buyer = u.id AND region = 'north' AND amount > 5) OR (buyer = u.id AND region = 'south');
@@ -28,6 +29,12 @@ EXPLAIN SELECT id, count(*) OVER () FROM orders ORDER BY amount LIMIT 10;
 EXPLAIN SELECT id FROM (SELECT *, avg(amount) OVER (PARTITION BY buyer) AS mean FROM orders) o WHERE amount > mean;
 EXPLAIN SELECT at FROM events e WHERE EXISTS (SELECT 1 FROM events WHERE who = e.who AND contact <> e.contact);
 EXPLAIN SELECT at, (SELECT max(at) FROM events WHERE who = e.who AND at < e.at) FROM events e;
+EXPLAIN SELECT who FROM events WHERE (at, INTERVAL '1' HOUR) OVERLAPS (now(), now());
+EXPLAIN SELECT who FROM events WHERE extract(epoch FROM now()) - extract(epoch FROM at) < who;
+EXPLAIN SELECT who FROM events WHERE at > now() - who * INTERVAL '1' MINUTE;
+EXPLAIN SELECT who FROM events WHERE coalesce(at, now()) > now() - INTERVAL '1' HOUR;
+EXPLAIN SELECT who FROM shifts WHERE now() BETWEEN starts AND ends;
+EXPLAIN SELECT who FROM shifts WHERE starts > now() OR ends < now();
 EXPLAIN SELECT at > now() - INTERVAL '1' HOUR, count(*) FROM events GROUP BY 1;
 EXPLAIN SELECT email, n FROM users JOIN (SELECT who, count(*) AS n FROM events GROUP BY who) e ON who = id WHERE id = 7;
 EXPLAIN SELECT window_start, who, count(*) FROM HOP(events, at, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY 1, 2;
