@@ -8,13 +8,15 @@ use freshet_operators::{Context, Division, Emit, Operator, Outbox, OverBudget, R
 use freshet_plan::{NodeId, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, varint, vnode_of};
-use freshet_rowstore::decode;
+use freshet_rowstore::{split, unread};
 use freshet_state::{Index, Key, Map};
 
+use crate::interner::Interner;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, Messages, Request, Update, tag};
 use crate::registry::{PathId, PlanChange, adapt, register};
 use crate::shape::{Path, Shape};
+use crate::values::decode;
 
 /// The slots of its maps.
 const ROWS: u8 = 0;
@@ -194,7 +196,7 @@ impl Dimension {
         while !events.is_empty() {
             let size = |event: &Event| event.old.len() + event.new.len();
             let events = crate::batches::take_batch(&mut events, BATCH_ROWS.get(), BATCH_BYTES_MAX, size);
-            // Only the versions that exist are decoded.
+            // Only the versions that exist are split.
             let mut versions = Vec::with_capacity(events.len());
             let mut place = |row| (!<[u8]>::is_empty(row)).then(|| (versions.len(), versions.push(row)).0);
             let places: Vec<[Option<usize>; 2]> = events.iter().map(|it| [place(it.old), place(it.new)]).collect();
@@ -202,23 +204,33 @@ impl Dimension {
             let shards =
                 events.iter().zip(&places).flat_map(|(event, places)| places.iter().flatten().map(|_| event.shard));
             let shards: Vec<Vnode> = shards.collect();
-            let values = decode(&self.types, versions, |value| path.copied.contains(&value));
-            let copied: Vec<_> = path.copied.iter().map(|value| values[*value].clone()).collect();
+            let fields = split(&self.types, versions, |value| path.copied.contains(&value));
+            // A row from before its table gained a column has no field for that.
+            let field = |value: usize, place: usize| {
+                Some(fields[value][place]).filter(|it| !it.is_empty()).unwrap_or(Interner::NULL)
+            };
 
             if let Some(tag) = tag {
-                let copies = Codec::rows(&path.types).encode(&copied, len);
                 let mut messages = Messages::new(*output, Audience::Kernel);
-                for (&Event { shard, key, .. }, places) in events.iter().zip(&places) {
-                    let [old, new] = places.map(|place| place.map_or(&[][..], |place| copies.get(place)));
-                    if tag != tag::EDIT || old != new {
-                        let update = Update { shard, key, row: if tag == tag::DROP { old } else { new } };
-                        messages.add(shard, out, |bytes| update.write(tag, *position, bytes))?;
+                for (&Event { shard, key, .. }, &[old, new]) in events.iter().zip(&places) {
+                    let is_changed = |value: &usize| old.map(|it| field(*value, it)) != new.map(|it| field(*value, it));
+                    if tag != tag::EDIT || path.copied.iter().any(is_changed) {
+                        messages.add(shard, out, |bytes| {
+                            Update { shard, key, row: &[] }.write(tag, *position, bytes);
+                            if let Some(place) = if tag == tag::DROP { old } else { new } {
+                                path.copied.iter().for_each(|value| freshet_state::append(bytes, field(*value, place)));
+                            }
+                        })?;
                     }
                 }
                 messages.flush(out)?;
             }
             for (at, (_, key)) in children.iter().enumerate().filter(|(at, _)| tells_child(*at) && len > 0) {
                 // What a shard gives up and what it gains are not netted, since it needs both during the epoch.
+                let mut copied = vec![unread(len); path.copied.len()];
+                for &column in &key.columns {
+                    copied[column] = decode(path.types[column], fields[path.copied[column]].iter().copied());
+                }
                 let keys = key.distinct(&copied, &shards);
                 let mut references = vec![[0, 0]; keys.shards.len()];
                 for places in &places {

@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 
 use arrow::array::{Array, AsArray};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Int16Type, Int32Type, Int64Type};
 use foldhash::fast::RandomState;
 use freshet_plan::Type;
@@ -109,15 +110,24 @@ impl Slots {
 }
 
 impl Integers {
+    #[inline(always)]
+    fn mix(&self, number: u64) -> usize {
+        (number.wrapping_mul(self.seed) >> 32) as usize
+    }
+
+    #[inline(always)]
+    fn home(&self, key: i64) -> usize {
+        (key as usize).wrapping_add(self.mix(key as u64 >> self.buckets.len().trailing_zeros()))
+            & (self.buckets.len() - 1)
+    }
+
     /// The bucket of a key, or the free one that it would get.
     #[inline(always)]
     fn probe(&self, key: i64) -> usize {
-        let (mask, bits) = (self.buckets.len() - 1, self.buckets.len().trailing_zeros());
-        let mix = |number: u64| (number.wrapping_mul(self.seed) >> 32) as usize;
-        let mut at = (key as usize).wrapping_add(mix(key as u64 >> bits)) & mask;
+        let mut at = self.home(key);
         while self.buckets[at] != 0 && self.keys[self.buckets[at] as usize] != key {
             // Two runs of ids may overlap, and the one must not have to walk along the other.
-            at = (at + (mix(key as u64 ^ key as u64 >> 32) | 1)) & mask;
+            at = (at + (self.mix(key as u64 ^ key as u64 >> 32) | 1)) & (self.buckets.len() - 1);
         }
         at
     }
@@ -128,10 +138,16 @@ impl Integers {
         if self.buckets[at] == 0 { self.insert(at, key) } else { self.buckets[at] }
     }
 
+    /// Most keys are at home. Those are found by loops without a branch, so that their cache misses overlap.
     fn slots<T: Copy + Into<i64>>(&mut self, keys: &[T], column: &dyn Array) -> Vec<u32> {
-        let Some(nulls) = column.nulls() else { return keys.iter().map(|key| self.slot((*key).into())).collect() };
-        let mut slots = vec![0; keys.len()];
-        nulls.valid_indices().for_each(|row| slots[row] = self.slot(keys[row].into()));
+        let mut slots = Vec::from_iter(keys.iter().map(|key| self.buckets[self.home((*key).into())]));
+        let is_found = |row: usize| (self.keys[slots[row] as usize] == keys[row].into()) & (slots[row] != 0);
+        let mut others = !&BooleanBuffer::collect_bool(keys.len(), is_found);
+        if let Some(nulls) = column.nulls() {
+            others = &others & nulls.inner();
+            slots.iter_mut().zip(nulls).for_each(|(slot, is_valid)| *slot *= u32::from(is_valid));
+        }
+        others.set_indices().for_each(|row| slots[row] = self.slot(keys[row].into()));
         slots
     }
 
