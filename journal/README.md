@@ -1130,3 +1130,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5300](5300-tighter-tables.md) Tighter tables, which fill their holes again
 - [5301](5301-what-an-aggregates-record-costs.md) What an aggregate's record costs, and why it is not half
 - [5302](5302-two-cliffs-a-backfill-of-ranks-and-spellings-of-now.md) Two cliffs, a backfill of ranks and more spellings of `now()`
+- [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
+- [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
