@@ -38,9 +38,9 @@ const CONDITIONS: [&str; 22] = [
 /// The other view selects the time too, so it is joined to every row and its condition stays as it was written.
 #[test]
 fn solving_for_the_time_changes_no_answer() {
-    for zone in ["UTC", "Europe/Berlin"] {
+    for (zone, ty) in [("UTC", "TIMESTAMPTZ"), ("UTC", "TIMESTAMP"), ("Europe/Berlin", "TIMESTAMPTZ")] {
         let mut local = Local::new(2, 0);
-        local.define("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ, ms BIGINT, minutes INT, ends TIMESTAMPTZ)");
+        local.define(&format!("CREATE TABLE t (id INT PRIMARY KEY, at {ty}, ms BIGINT, minutes INT, ends {ty})"));
         for (n, condition) in CONDITIONS.iter().enumerate() {
             local.define(&format!(
                 "CREATE MATERIALIZED VIEW solved_{n} WITH (timezone = '{zone}') AS SELECT id FROM t WHERE {condition};

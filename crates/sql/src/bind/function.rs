@@ -311,8 +311,8 @@ impl Binder<'_> {
         let points = scalar::unify(points)?;
         // If one end of a period is NULL, the period starts at the other, and its end is unknown.
         let ordered = |pair: &[Expr]| -> Result<_> {
-            if never_precedes(&pair[1], &pair[0]) {
-                return Ok((pair[0].clone(), pair[1].clone()));
+            if let Some(end) = later_end(&pair[0], &pair[1]) {
+                return Ok((pair[0].clone(), end));
             }
             let is_whole = and(pair.iter().cloned().map(is_not_null).collect());
             let end = if_else(is_whole, scalar::resolve("greatest", pair.to_vec())?, null(pair[0].ty));
@@ -391,16 +391,27 @@ fn present<'a>(args: impl IntoIterator<Item = Option<&'a Box<ast::Expr>>>) -> Ve
     args.into_iter().flatten().map(Box::as_ref).collect()
 }
 
-/// Whether `end` is `start`, or `start` plus a constant that is not negative. A join can then keep such periods in one order.
-fn never_precedes(end: &Expr, start: &Expr) -> bool {
-    let is_forward = |span: &Expr| {
-        matches!(
-            scalar::fold(span.clone()).kind,
-            ExprKind::Literal(Value::Interval { months: 0.., days: 0.., micros: 0.. })
-        )
-    };
-    // A time of day wraps around at midnight.
-    let is_later =
-        matches!(&end.kind, ExprKind::Call(Function::Add, args) if args[0] == *start && is_forward(&args[1]));
-    end == start || is_later && end.ty != Type::Time
+/// The end of a period in terms of its start, if it is that start, or that plus a constant which is not negative. A join can then keep
+/// such periods in one order.
+fn later_end(start: &Expr, end: &Expr) -> Option<Expr> {
+    /// Such a cast is in UTC, and changes nothing.
+    fn uncast(time: &Expr) -> &Expr {
+        match &time.kind {
+            ExprKind::Call(Function::Cast, args) if (args[0].ty, time.ty) == (Type::Timestamp, Type::TimestampTz) => {
+                &args[0]
+            }
+            _ => time,
+        }
+    }
+    match &uncast(end).kind {
+        _ if end == start => Some(end.clone()),
+        // A time of day wraps around at midnight.
+        ExprKind::Call(Function::Add, args) if uncast(&args[0]) == uncast(start) && end.ty != Type::Time => {
+            let span = scalar::fold(args[1].clone());
+            let is_forward =
+                matches!(span.kind, ExprKind::Literal(Value::Interval { months: 0.., days: 0.., micros: 0.. }));
+            is_forward.then(|| Expr::call(Function::Add, vec![start.clone(), span], end.ty))
+        }
+        _ => None,
+    }
 }

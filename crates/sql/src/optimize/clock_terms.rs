@@ -72,16 +72,23 @@ fn solved_times(sides: &[Expr], comparison: Comparison, row: &Ids, now: &Ids) ->
         _ => return None,
     };
     let is_plain = longest_unit(span.expr) < Unit::Months && is_over(span.expr, row);
-    if !is_plain || own.is_added == clock.is_added || own.expr.ty != clock.expr.ty {
+    if !is_plain || own.is_added == clock.is_added || ![own, clock].iter().all(|time| is_timestamp(time.expr)) {
         return None;
     }
     let comparison = if own.is_added { comparison } else { comparison.flipped() };
-    Some(compare(saturated(own.expr, span.expr, span.is_added == own.is_added), comparison, clock.expr.clone()))
+    let bound = fold(Expr::call(Function::Cast, vec![clock.expr.clone()], own.expr.ty));
+    Some(compare(saturated(own.expr, span.expr, span.is_added == own.is_added), comparison, bound))
+}
+
+fn is_timestamp(expr: &Expr) -> bool {
+    matches!(expr.ty, Type::Timestamp | Type::TimestampTz)
 }
 
 /// The terms of a sum of times and spans.
 fn terms(expr: &Expr, is_added: bool) -> Vec<Term<'_>> {
     let signs = match (&expr.kind, args(expr)) {
+        // Such a cast is in UTC, and changes nothing.
+        (ExprKind::Call(Function::Cast, _), [time]) if is_timestamp(expr) && is_timestamp(time) => Some([is_added; 2]),
         // A shift by a constant stays with its time.
         (_, [_, span, ..]) if span.ty == Type::Interval && as_literal(span).is_some() => None,
         (ExprKind::Call(Function::Named(name), _), [_, span, _]) if name == "add in zone" => {
