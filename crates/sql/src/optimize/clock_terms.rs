@@ -10,7 +10,7 @@
 //! No step rounds. A sum that would have overflowed as it was written may give the exact answer instead, but no new sum fails.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
-use freshet_scalar::calendar::INFINITY;
+use freshet_scalar::calendar::{INFINITY, NEGATIVE_INFINITY};
 use freshet_scalar::{fold, original};
 
 use super::solving::{Term, solved_sum};
@@ -134,7 +134,8 @@ fn saturated(time: &Expr, span: &Expr, adds: bool) -> Expr {
     let function = if adds { Function::Add } else { Function::Subtract };
     let sum = or_null(Expr::call(function, vec![time.clone(), span.clone()], time.ty));
     let zero = Expr::literal(Value::Interval { months: 0, days: 0, micros: 0 }, Type::Interval);
-    let infinity = |is_late: bool| Expr::literal(Value::Int(if is_late { INFINITY } else { -INFINITY }), time.ty);
+    let infinity =
+        |is_late: bool| Expr::literal(Value::Int(if is_late { INFINITY } else { NEGATIVE_INFINITY }), time.ty);
     let beyond = |comparison, is_late| [compare(span.clone(), comparison, zero.clone()), infinity(is_late)];
     let branches =
         [[is_null(time.clone()), null(time.ty)], beyond(Comparison::Gt, adds), beyond(Comparison::Lt, !adds)];
