@@ -1132,3 +1132,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5302](5302-two-cliffs-a-backfill-of-ranks-and-spellings-of-now.md) Two cliffs, a backfill of ranks and more spellings of `now()`
 - [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
 - [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
+- [5220](5220-the-interval-with-the-least-lag.md) The epochs' interval is the one with the least lag
+- [5221](5221-what-real-workers-add-to-the-engine.md) What real workers add to the engine's CPU time
+- [5222](5222-later-epochs-follow-a-divided-one.md) Later epochs follow a divided one
+- [5223](5223-short-stages-go-first.md) Short stages go first
+- [5224](5224-no-more-grids.md) The grid routes are gone
