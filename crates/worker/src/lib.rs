@@ -25,7 +25,6 @@ mod node;
 mod orders;
 mod peers;
 mod pipeline;
-mod precedence;
 mod questions;
 mod rates;
 mod seats;
