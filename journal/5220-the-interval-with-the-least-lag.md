@@ -15,7 +15,7 @@ That last term is what catches a large team, which is at its limit while its bus
 - **The fixed share is learnt only when epochs change in size.** 0262 rejected a regression, since a paced load's epochs are all alike. This one is on the differences between periods, so equal epochs teach it nothing and leave the last estimate alone.
   It starts at 40%. In the engine alone, epochs four times as long cost 16% to 33% less, which is a fixed share of 21% to 44%, and barriers come on top.
 
-Ten constants, the trials, the leading team and the inherited interval are gone. Six constants have come.
+Ten constants, the trials, the leading team and the inherited interval are gone. Seven constants have come.
 
 ## What it gains
 These ran on a quiet machine of 32 cores, with 24 workers of one thread and no twins. Each figure is one run, and the answers were not checked. The first column has `--epoch-interval-max 100ms`, which is what the old controller mostly chose.
@@ -29,7 +29,7 @@ These ran on a quiet machine of 32 cores, with 24 workers of one thread and no t
 | Plain Courier at full speed, events a second | 329,000 | **307,000** |
 
 **The last row was a loss.** At full speed the producers wait for each acknowledgement, so a longer interval brings no more rows. `seal/rounds.rs` seals their epochs early, but let every sixteenth take the whole interval, which was now 500 ms.
-A lengthened interval now ends once no batch has come for a third of it.
+A lengthened interval now ends once no batch has come for a third of it. With that, and with other work on the engine, the same kind of run carried 351,000 to 359,000.
 
 ## Long epochs need more in flight
 We expected the longest interval to raise the simulator's peak too. It did nothing, and a longest interval of a second did nothing either. Admission was the limit:

@@ -50,3 +50,18 @@ This is `scripts/time-table` for 24 workers in six teams on a quiet machine, wit
 | No epoch to work on | 24 | 13 | 33 |
 
 Teams of two to seven whole workers can't be even, and all go at the pace of the heaviest. That is the largest loss, and no change to epochs mends it. With no idle time at all, these workers would carry 1.7 times as much.
+
+## Against the last release
+The aim was that 24 workers of one thread carry 1.5 times what 8af3d21d does. **It was not met.** These ran in turn on a quiet machine of 32 cores, without twins or subscribers, on new seeds.
+The new build has all of journals 5220 to 5224, the threads' first change, the kernel without cells and the successors' copies, but still the old dealer. One run of plain Courier was checked, with the order of stages that 5223 gave up, and its eight sampled views were right.
+
+| | 8af3d21d | The new build |
+| --- | --- | --- |
+| Plain Courier at full speed: thousand events a second | 253, 275, 290 | 351, 356, 359 |
+| µs an event, of all nodes | 66, 57, 57 | 59, 59, 59 |
+| `--forever`, 600,000 a second offered for 18 s | 446, 469, 504 | 491, 500 |
+| µs an event | 37, 34, 33 | 38, 38 |
+| The workers' memory at the peak of that, GiB | 23 to 24 | 33 |
+
+So plain Courier gained 1.3 times by keeping more cores busy, and the flood next to nothing. The old build's epochs are large in so deep an overload too, since they are then full. The new build's event costs more there.
+We have not measured why, and suspect the successors' copies, which also explain the memory. The members still had no epoch for 23% of their time.

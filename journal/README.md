@@ -1135,5 +1135,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5220](5220-the-interval-with-the-least-lag.md) The epochs' interval is the one with the least lag
 - [5221](5221-what-real-workers-add-to-the-engine.md) What real workers add to the engine's CPU time
 - [5222](5222-later-epochs-follow-a-divided-one.md) Later epochs follow a divided one
-- [5223](5223-short-stages-go-first.md) Short stages go first
+- [5223](5223-the-order-of-stages.md) The oldest epoch still goes first
 - [5224](5224-no-more-grids.md) The grid routes are gone
