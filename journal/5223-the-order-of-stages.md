@@ -30,7 +30,7 @@ We built the third, whose factor keeps epochs of a few costly stages from finish
 | `--forever`, flooded | 491, 500 | 432, 451, 489 |
 
 The two slowest floods also had three times as many moves, so the loss may be chance. But there is no gain. These teams have two to seven members, who wait for each other a tenth of the time, and the model's bursts are far larger than a young run's.
-So the change is taken out again. It is commit SJFCOMMIT, and is worth one run on teams of 30 members with full state, where the model promises 10% to 20%.
+So the change is taken out again. It is commit 680436df, and is worth one run on teams of 30 members with full state, where the model promises 10% to 20%.
 
 ## Not built
 Stages that are nearly empty still cost a barrier each. A member could pass an empty one without its engine, but only Courier's last two stages are empty on most members.
