@@ -28,7 +28,7 @@ The rest of the factor is in how the cluster runs. 24 workers with default setti
 | The sockets' threads: compression; system calls; all else | 9; 7; 19 |
 | Spinning to measure a crowded machine, which is partly in the first row | about 8 |
 
-So twins double the cost, and small epochs do the rest: 24 workers without twins took 84 µs for an event in epochs of 18,000, and 43 µs in those of 90,000 on average.
+So twins double the cost, and small epochs do the rest: 24 workers without twins took 74 µs for an event in epochs of 18,000, and 41 µs in those of 90,000 on average.
 
 ## What closes it
 | Change | CPU time | |
