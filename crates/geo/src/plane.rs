@@ -55,7 +55,9 @@ fn to_part(point: Coord, part: Node) -> f64 {
 /// As `ST_Distance`. `None` if either is empty.
 pub fn distance(a: Shape, b: Shape) -> Result<Option<f64>> {
     a.check_srids(b)?;
-    if a.is_empty() || b.is_empty() {
+    if let Some((a, b)) = a.as_point().zip(b.as_point()) {
+        return Ok(Some(between(a, b)));
+    } else if a.is_empty() || b.is_empty() {
         return Ok(None);
     } else if let Some((points, other)) =
         [(a, b), (b, a)].into_iter().find(|(a, _)| a.kind().is_one_or_many(Kind::Point))
@@ -87,7 +89,7 @@ pub fn is_within(a: Shape, b: Shape, reach: f64) -> Result<bool> {
 
 /// A box that meets that of every shape within `reach` of this one, with room for the rounding of [`distance`].
 pub fn surroundings(shape: Shape, reach: f64) -> Option<Rect> {
-    let Rect { low, high } = Rect::around(shape.coords())?;
+    let Rect { low, high } = if shape.kind() == Kind::Point { shape.bounds() } else { Rect::around(shape.coords()) }?;
     let magnitude = low.into_iter().chain(high).map(f64::abs).fold(0.0, f64::max);
     let margin = 1e-12 * magnitude + if reach > 0.0 { reach * (1.0 + 1e-12) } else { 0.0 };
     Some(Rect { low: low.map(|it| it - margin), high: high.map(|it| it + margin) })

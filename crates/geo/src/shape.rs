@@ -132,8 +132,13 @@ impl<'a> Shape<'a> {
     }
 
     /// Its place, if it is one point.
+    #[inline]
     pub(crate) fn as_point(self) -> Option<Coord> {
-        if self.kind() == Kind::Point { self.coords().next() } else { None }
+        if self.word(1) & 0xff != Kind::Point as u32 {
+            return None;
+        }
+        let ordinates = &self.0[if self.word(1) & HAS_SRID == 0 { 5 } else { 9 }..];
+        Some(Coord { x: float(ordinates), y: float(&ordinates[8..]) }).filter(|point| !point.x.is_nan())
     }
 
     pub fn is_empty(self) -> bool {
@@ -146,6 +151,9 @@ impl<'a> Shape<'a> {
 
     /// `None` if it is empty. As in PostGIS, a hole does not count even if it sticks out of its polygon.
     pub fn bounds(self) -> Option<Rect> {
+        if let Some(point) = self.as_point() {
+            return Rect::around([point]);
+        }
         Rect::around(self.parts().filter_map(|part| part.paths().next()).flat_map(Path::coords))
     }
 
@@ -153,6 +161,9 @@ impl<'a> Shape<'a> {
     pub fn ordinate(self, letter: char) -> Result<Option<f64>> {
         if self.kind() != Kind::Point {
             return Err(invalid(format!("Argument to ST_{letter}() must have type POINT")));
+        }
+        if let 'X' | 'Y' = letter {
+            return Ok(self.as_point().map(|point| if letter == 'X' { point.x } else { point.y }));
         }
         let Dimensions { z, m } = self.dimensions();
         let present = [('X', true), ('Y', true), ('Z', z), ('M', m)].into_iter().filter(|(_, has)| *has);

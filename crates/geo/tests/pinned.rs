@@ -4,7 +4,7 @@
 use std::fmt::Write;
 
 use freshet_geo::sphere::Earth;
-use freshet_geo::{BoxKey, Shape, from_text, plane, relate, sphere, to_ewkt, to_geojson};
+use freshet_geo::{BoxKey, Shape, buffer, from_text, plane, relate, sphere, to_ewkt, to_geojson};
 
 /// FNV-1a.
 fn digest(text: &str) -> u64 {
@@ -55,4 +55,18 @@ fn results_have_their_released_bits() {
         }
     }
     assert_eq!([digest(&in_plane), digest(&on_earth)], [7_465_503_833_279_379_773, 8_982_077_294_074_911_690]);
+}
+
+#[test]
+fn buffers_and_areas_have_their_released_bits() {
+    let mut all = String::new();
+    for geometry in [[-0.4, -0.4], [179.6, 51.3], [4.0, 89.2]].into_iter().flat_map(shapes) {
+        let geography = sphere::from_geometry(Shape::stored(&geometry)).unwrap();
+        let [flat, round] = [&geometry, &geography].map(|it| Shape::stored(it));
+        let buffers = [0.1, 0.0, -0.03]
+            .map(|it| (buffer::in_plane(flat, it).unwrap(), buffer::on_earth(round, it * 1e5).unwrap()));
+        write!(all, "{:?}", (buffers, [Earth::Sphere, Earth::Spheroid].map(|earth| sphere::area(round, earth))))
+            .unwrap();
+    }
+    assert_eq!(digest(&all), 4_668_882_342_868_730_820);
 }

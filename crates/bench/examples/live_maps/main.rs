@@ -9,6 +9,8 @@ mod world;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -41,6 +43,9 @@ struct Flags {
     world: World,
     #[arg(long, default_value_t = 5_000)]
     maps: u64,
+    /// How often a map wants news, at most
+    #[arg(long, default_value = "250ms", value_parser = humantime::parse_duration)]
+    every: Duration,
     /// New viewports a second, in the last phase
     #[arg(long, default_value_t = 20)]
     drags: u32,
@@ -63,10 +68,15 @@ struct Flags {
 struct Run {
     client: Client,
     world: World,
+    every: Duration,
     /// When the first batch after the load was due.
     start: Instant,
     /// The milliseconds from when a position was due until a map had it, in this phase.
     freshness: Mutex<Histogram<u64>>,
+    /// The greatest lag of the join in this phase, in milliseconds.
+    join_lag: AtomicU64,
+    /// The newest batch that a map has shown.
+    newest: AtomicU64,
     /// The last batch and its epoch, once the trucks have stopped.
     end: watch::Sender<Option<(u64, u64)>>,
 }
@@ -89,20 +99,24 @@ async fn main() -> Result<()> {
     let (client, world) = (cluster.client(), flags.world);
     load(&client, world).await?;
     let (freshness, end) = (Histogram::new(2)?.into(), watch::Sender::new(None));
-    let run = Arc::new(Run { client, world, start: Instant::now(), freshness, end });
+    let [join_lag, newest] = Default::default();
+    let run =
+        Arc::new(Run { client, world, every: flags.every, start: Instant::now(), freshness, join_lag, newest, end });
     let (stop, stopped) = watch::channel(false);
     let producer = tokio::spawn(run.clone().produce(stopped));
 
+    let pause = async || sleep(flags.phase).await;
     // One map shows the freshness from the start.
     let mut maps = vec![tokio::spawn(run.clone().show(0))];
-    run.measure("storing", sleep(flags.phase)).await?;
+    run.measure("storing", pause()).await?;
     run.client.sql(VIEWS).await?;
-    run.measure("and the join", sleep(flags.phase)).await?;
+    tokio::spawn(run.clone().watch_join());
+    run.measure("and the join", pause()).await?;
     for map in 1..flags.maps {
         maps.push(tokio::spawn(run.clone().show(map)));
         sleep(Duration::from_millis(1)).await;
     }
-    run.measure("and the maps", sleep(flags.phase)).await?;
+    run.measure("and the maps", pause()).await?;
     println!("  first rows of a new viewport: {}", describe(&run.measure("and dragging", run.drag(&flags)).await??));
 
     stop.send_replace(true);
@@ -164,7 +178,7 @@ impl Run {
         let [[west, south], [east, north]] = self.world.viewport(map);
         let viewport = format!("ST_MakeEnvelope({west}, {south}, {east}, {north}, 4326)");
         let query = format!("SELECT id, batch, ST_X(place), ST_Y(place) FROM trucks WHERE place && {viewport}");
-        Subscription::new(self.client.clone(), &[""; 0]).query("map", &query)
+        Subscription::new(self.client.clone(), &[""; 0]).query("map", &query).every(Some(self.every))
     }
 
     /// Follows a map until the trucks have stopped. Returns the last batch of each truck on it.
@@ -190,6 +204,7 @@ impl Run {
                 let place = self.world.place(truck, batch);
                 ensure!(row[2..] == place && is_shown(viewport, place), "map {map} got {row:?}");
                 held.insert(truck, batch);
+                self.newest.fetch_max(batch, Relaxed);
                 if is_news {
                     self.freshness
                         .lock()
@@ -200,6 +215,13 @@ impl Run {
             if self.end.borrow().is_some_and(|(_, last)| epoch >= last) {
                 return Ok(held);
             }
+        }
+    }
+
+    async fn watch_join(self: Arc<Self>) -> Result<()> {
+        let mut subscription = Subscription::new(self.client.clone(), &["totals"]);
+        loop {
+            self.join_lag.fetch_max(subscription.next().await?.lag_ms().unwrap_or(0), Relaxed);
         }
     }
 
@@ -227,15 +249,18 @@ impl Run {
         };
         sleep(Duration::from_secs(5)).await;
         self.freshness.lock().expect("no task panics").reset();
-        let (before, began) = (cpu_ms().await?, Instant::now());
+        self.join_lag.store(0, Relaxed);
+        let (before, began, first) = (cpu_ms().await?, Instant::now(), self.newest.load(Relaxed));
         let outcome = phase.await;
-        let after = cpu_ms().await?;
+        let (after, seconds) = (cpu_ms().await?, began.elapsed().as_secs_f64());
+        let rate = ((self.newest.load(Relaxed) - first) * self.world.trucks / BATCHES_A_SECOND) as f64 / seconds;
         let [workers, gateway] = [0, 1].map(|role| {
-            let cores = (after[role] - before[role]) as f64 / began.elapsed().as_millis() as f64;
-            format!("{cores:.2} cores ({:.2} µs a position)", cores * 1e6 / self.world.trucks as f64)
+            let cores = (after[role] - before[role]) as f64 / 1000.0 / seconds;
+            format!("{cores:.2} cores ({:.1} µs a position)", cores * 1e6 / rate)
         });
-        let freshness = describe(&self.freshness.lock().expect("no task panics"));
-        println!("{name}: workers {workers}, gateway {gateway}; freshness {freshness}");
+        let (freshness, lag) = (describe(&self.freshness.lock().expect("no task panics")), self.join_lag.load(Relaxed));
+        println!("{name}: {rate:.0} positions a second, workers {workers}, gateway {gateway}");
+        println!("  freshness {freshness}; the join's lag at worst {lag} ms");
         Ok(outcome)
     }
 }

@@ -13,7 +13,7 @@ use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::{Epoch, TeamId, Vnode};
 use freshet_rows::Changes;
-use freshet_rows::lookup::{Collected, Collector, Lookup, Visible};
+use freshet_rows::lookup::{Collected, Collector, Lookup, Sieve, Visible};
 use freshet_uplink::{Contents, Unread};
 use tokio::sync::oneshot;
 
@@ -35,6 +35,8 @@ const PATHS_TRIED_MAX: usize = 2;
 const POSTPONEMENTS_MAX: usize = 32;
 /// A page is sorted for the scans of one kind if there are at least this many.
 const SORTING_SCANS_MIN: usize = 8;
+/// The workers test the conditions of up to so many scans themselves, which costs less than sending all rows.
+const SIEVED_SCANS_MAX: usize = 4;
 
 /// What is read, and from which teams. Only requests that agree on all of it can share a question.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -267,7 +269,10 @@ impl Shared {
         let uplink = self.uplink.among(place.teams.clone());
         while let Some(mut requests) = self.live.lookups.scans.take(&place, std::mem::take) {
             let epoch = requests.iter().map(|request| request.least).max().expect("some wait");
-            let contents = uplink.contents(place.source, epoch).on_error(place.on_error);
+            let (layout, lookups) = (&requests[0].query.layout, requests.iter().map(|it| &it.query.lookup));
+            let is_sieved = requests.len() <= SIEVED_SCANS_MAX && requests.iter().all(|it| it.query.layout == *layout);
+            let sieve = is_sieved.then(|| Sieve::for_any(lookups, layout)).flatten().map(|it| it.encode().into());
+            let contents = uplink.contents(place.source, epoch).on_error(place.on_error).through(sieve);
             let outcome =
                 scan_together(contents.up_to(self.memory.page_bytes_max()), place.source, epoch, &mut requests).await;
             let bytes = requests.iter().map(|request| request.collector.bytes()).sum();

@@ -87,7 +87,8 @@ pub fn offer_near<'a>(
     matcher: &mut Matcher<'a, '_>,
 ) -> Result<(), OverBudget> {
     let place = |(_, key, _): &(usize, Key<'a>, Rows)| (key.vnode(), key.bytes());
-    probes.sort_by_key(place);
+    // A row's old and new places mostly find the same rows, which are then still in the cache.
+    probes.sort_by_cached_key(|probe| (place(probe), box_of(changes[probe.0].row)));
     let (mut kept, mut positions, mut keys, mut found) = (shape.tree.borrow_mut(), Vec::new(), Vec::new(), Vec::new());
     for of_key in probes.chunk_by(|a, b| place(a) == place(b)) {
         let (_, key, rows) = of_key[0];

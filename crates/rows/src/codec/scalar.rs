@@ -257,20 +257,38 @@ pub fn put_bytea(out: &mut [u8], bytea: &[u8]) -> usize {
 /// The length of an encoded `bytea`, including its first byte and its terminator.
 pub fn bytea_len(bytes: &[u8], mask: u8) -> usize {
     // A zero of the value is followed by 255, so two zeros are found only at the end.
-    1 + bytes[1..].windows(2).position(|pair| pair == [mask, mask]).expect("a whole field") + 2
+    let mut at = 1;
+    loop {
+        let zeros = zeros(word(&bytes[at..]) ^ each(mask));
+        if zeros & zeros >> 8 != 0 {
+            return at + (zeros & zeros >> 8).trailing_zeros() as usize / 8 + 2;
+        }
+        at += 7;
+    }
+}
+
+/// The highest bit of each byte that is zero.
+#[inline(always)]
+fn zeros(word: u64) -> u64 {
+    !((word & each(0x7f)).wrapping_add(each(0x7f)) | word) & each(0x80)
 }
 
 pub fn take_bytea(bytes: &mut &[u8], mask: u8, bytea: &mut Vec<u8>) {
     *bytes = &bytes[1..];
     loop {
-        let run = bytes.iter().position(|byte| *byte == mask).expect("a whole field");
-        bytea.extend(bytes[..run].iter().map(|byte| byte ^ mask));
+        let (word, start) = (word(bytes) ^ each(mask), bytea.len());
+        bytea.extend_from_slice(&word.to_le_bytes());
+        if zeros(word) == 0 {
+            *bytes = &bytes[8..];
+            continue;
+        }
+        let run = zeros(word).trailing_zeros() as usize / 8;
         let is_end = bytes[run + 1] == mask;
+        bytea.truncate(start + run + usize::from(!is_end));
         *bytes = &bytes[run + 2..];
         if is_end {
             return;
         }
-        bytea.push(0);
     }
 }
 

@@ -3,7 +3,7 @@
 use freshet_plan::Type;
 use serde::{Deserialize, Serialize};
 
-use super::{Collector, Lookup, NULL, RowLayout};
+use super::{Collector, Condition, Lookup, NULL, RowLayout, Test};
 use crate::Changes;
 
 /// The rows and columns of a relation that a query needs. Like a [`Lookup`], it can't fail.
@@ -18,6 +18,15 @@ pub struct Sieve {
 }
 
 impl Sieve {
+    /// One that passes the whole rows which match any of some lookups. `None` if one of them matches all.
+    pub fn for_any<'a>(lookups: impl Iterator<Item = &'a Lookup>, layout: &RowLayout) -> Option<Sieve> {
+        let alternatives = lookups.map(|it| (!it.conditions.is_empty()).then(|| it.conditions.clone()));
+        let alternatives: Vec<Vec<Condition>> = alternatives.collect::<Option<_>>()?;
+        let conditions = vec![Condition { column: alternatives.first()?[0].column, test: Test::AnyOf(alternatives) }];
+        let types = Vec::from_iter(layout.0.iter().map(|field| field.ty));
+        Some(Sieve { columns: (0..types.len()).collect(), types, lookup: Lookup { conditions, ..Lookup::default() } })
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a sieve is plain data")
     }

@@ -120,7 +120,7 @@ impl RowLayout {
         if field == NULL || !matches!(self.0[column].ty, Type::Geometry { .. } | Type::Geography { .. }) {
             return None;
         }
-        let mut shape = Vec::with_capacity(field.len());
+        let mut shape = Vec::with_capacity(field.len() + 8);
         take_bytea(&mut field, 0, &mut shape);
         Some(shape)
     }
