@@ -1137,3 +1137,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5222](5222-later-epochs-follow-a-divided-one.md) Later epochs follow a divided one
 - [5223](5223-the-order-of-stages.md) The oldest epoch still goes first
 - [5224](5224-no-more-grids.md) The grid routes are gone
+- [5323](5323-live-maps-and-where-a-position-costs.md) Live maps, and what a position costs
