@@ -34,7 +34,7 @@ With fences of 1,000 corners we took about 30 µs and PostGIS 39 µs, so **large
 | Probes are sorted by their boxes, shapes are decoded by words, and points have short paths. Batches of 2,500 | 8.7 µs | 7.4 µs |
 | The workers sieve the scans of up to four live queries. A new viewport's first rows, at the median | 595 ms | 40 ms |
 
-The last two rows also span other changes of the engine, and each is one run.
+Each figure is one run, and the builds also differ by other changes of the engine.
 
 ## What stands in the way
 
