@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use freshet_dataflow::local::Local;
+use freshet_dataflow::local::{Crews, Local};
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::DROPPED;
 
@@ -245,5 +245,24 @@ fn many_runaways_in_one_epoch_take_little_longer_to_find_than_one() {
         assert!((0..runaways).all(|n| is_costly(&mut local, &format!("v{n}"))));
         assert_eq!(local.select("fused").is_ok(), is_fused_view_spared);
         assert!(local.simulated_cpu_time().0 < 5 * LIMIT, "{:?}", local.simulated_cpu_time());
+    }
+}
+
+/// The halt ends the stages of other epochs too, and must be what each of them reports.
+#[test]
+fn a_costly_view_is_found_among_the_morsels_of_several_epochs() {
+    for (crews, seed) in [Crews::Drawn, Crews::Threads].into_iter().cycle().zip(0..6) {
+        let mut local = Local::supervised(2, seed, LIMIT, Duration::from_micros(50)).with_crews(crews);
+        local.define(&format!(
+            "CREATE TABLE f (id INT, port INT, x BIGINT); CREATE MATERIALIZED VIEW pairs AS {PAIRS};
+             CREATE MATERIALIZED VIEW ports AS SELECT count(DISTINCT port), count(*) AS n FROM f"
+        ));
+        local.settle();
+        for (port, rows) in [(1, 10), (2, 10), (3, 20_000), (4, 10), (5, 10)] {
+            local.insert("f", &Vec::from_iter((0..rows).map(|id| [id, port, id])));
+            local.seal();
+        }
+        assert!(is_costly(&mut local, "pairs"), "seed {seed}");
+        assert_eq!(local.select("ports").unwrap(), [[5, 20_040]], "seed {seed}");
     }
 }
