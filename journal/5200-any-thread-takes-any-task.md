@@ -76,3 +76,34 @@ Workers of one thread were left without a pool. It gained 13% on Courier, but th
 - We thought that claims would seldom collide. But a kernel claims the sending half of every aggregate that it feeds, and those receive the epoch before at that very time. So most operators have a second instance, which only sends. A join can't, since its halves share its hot keys. Its receiving half, three stages deeper, waited 50 to 70 ms for the next epoch's kernel. A kernel now hands its rows for joins to a task of their own.
 - A divided backfill's next round and the next epoch could both need the engine's own thread. The worker asserted that only one would, and panicked in the promise check `large_epochs`.
 - With stages beside the jobs, a stuck engine's thread no longer stopped the CPU time by which it is found. So no stage starts beside a job that is over half a second old.
+
+## The result
+Each figure is one run on an idle machine of 32 cores, with new seeds and the same sizes as above. The old and the new build took turns. The new one is 7c3684f5, which is 712d7af6 with a trace of its tasks, and so has that day's cheaper kernels and state too.
+
+| Thousand events a second | Courier | Times the old | Orders | Times the old |
+| --- | --- | --- | --- | --- |
+| 8af3d21d, 24 workers of one thread | 192, 220, 217 | | 259, 254, 254 | |
+| 24 workers of one thread | 269 | 1.2 | 274 | 1.1 |
+| One worker of 24, on 16 lanes | 517, 506, 494 | 2.3 | 332, 325, 322 | 1.3 |
+| Four workers of six | 417, 433, 400 | 1.9 | 316, 322, 311 | 1.2 |
+
+- The aim was twice the old rate. **It is met only by one worker of 24 on Courier.** These runs did not check their answers.
+- Four workers of six took `--forever` at 160,000 events a second for one minute, with 3,200 subscribers. The p99 was 541 ms, they used 13.2 cores, and 6 of 6 sampled views were right. Facts begin to leave only in the sixth minute, so that does not show the steady state.
+- One worker of 16 threads took 8.5M of Tidewater's events a second, against 4.9M (one run each). At 20 events a second on eight threads, the median and p99 freshness were 62 and 65 ms, against 62 and 66.
+
+| Share of the threads' time | Operators | Sorting, opening, closing | Saves, meter | Idle for claims | Idle with no task | Idle with no stage |
+| --- | --- | --- | --- | --- | --- | --- |
+| Courier, one of 24 | 86% | 4% | 4% | 2% | 1% | 0% |
+| Courier, four of six | 81% | 4% | 4% | 1% | 2% | 7% |
+| Orders, one of 24 | 63% | 3% | 3% | 14% | 7% | 0% |
+| Orders, four of six | 64% | 3% | 4% | 6% | 7% | 13% |
+
+**Two later changes showed no gain.** On orders with 24 threads, the rate was 329,000 without handing a kernel's rows for joins to other tasks, and 325,000 without idle threads helping a long kernel. With both it was 322,000 to 332,000.
+The help is meant for a replay that is far longer on one lane than on the others, which this run lacks. The handing is meant for an older epoch's latency. Neither case has been timed, so each should prove itself there or go.
+Pooling few facts on few lanes, and judging a hot key by lanes, were not timed by themselves.
+
+## What stands in the way
+- **Courier is bound by work, and no longer by waiting.** An event costs 40 µs on 12 lanes, 44 on 16 and 54 to 59 on 24. Four workers of six have 24. Most of the difference is in the kernels' stage, since every lane runs every reader.
+- **Orders is bound by its one kernel.** Its longest call takes 35 ms of an epoch's 66, and the next epoch's facts wait for it, since the two share their tables. At 53 µs an event, even 24 busy cores would carry only 1.8 times the old rate.
+- Both need a kernel's readers divided by views, and each operator spread over only as many lanes as its cost needs.
+- New facts still go to workers by their vnodes, and not by who has time. A hub is not divided. A checkpoint is compressed on one thread.
