@@ -1138,3 +1138,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5223](5223-the-order-of-stages.md) The oldest epoch still goes first
 - [5224](5224-no-more-grids.md) The grid routes are gone
 - [5323](5323-live-maps-and-where-a-position-costs.md) Live maps, and what a position costs
+- [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
+- [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
