@@ -27,6 +27,7 @@ Each row was a reference to its page, and each column went over all those again.
 - **The cache holds values and no rows.** Each column is an array by slot, of one to eight bytes an item.
 - **The cache doubles its limit when replays have refilled a quarter of its largest path.** So keys that are used only once never make it grow.
 - **It outlasts the steps of a divided epoch.** It used to be dropped after each. Now only the keys that the epoch has edited are forgotten, unless the generation began within the epoch.
+  A planted bug that forgot none of them got past Courier in tiny steps, and past the first 71 seeds of the random replays. So `no_shard_is_joined_to_the_copies_of_one_that_is_ahead` was added, which catches it.
 - A `CASE` whose results are all constant texts yields positions among those, and no text.
 - A dimension copies the fields that a path needs, and decodes only the keys of its children.
 

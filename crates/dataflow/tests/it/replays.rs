@@ -146,6 +146,26 @@ fn replays_give_the_answers_of_ordinary_joins() {
     }
 }
 
+/// One member fills many shards, so in tiny steps some of them have an edit while others still lack it.
+#[test]
+fn no_shard_is_joined_to_the_copies_of_one_that_is_ahead() {
+    for seed in 0..8 {
+        let mut local = with_strategy(Local::new(1, seed).in_tiny_steps().strict(16), Strategy::AlwaysKernel);
+        local.define(&format!("{TABLES}; CREATE TABLE pings (zone INT, rider INT)"));
+        local.define(&format!(
+            "CREATE MATERIALIZED VIEW v AS SELECT z.a, r.a AS b, count(*) FROM {JOINS} GROUP BY 1, 2"
+        ));
+        for round in 1..=24 {
+            for table in ["zones", "riders"] {
+                local.insert(table, &Vec::from_iter((0..5).map(|id| [id, 0, round])));
+            }
+            local.insert("pings", &Vec::from_iter((0..40).map(|ping| [ping % 5, ping / 8])));
+            local.settle();
+            assert_eq!(local.select("v").unwrap(), [[round, round, 40 * round]], "seed {seed}");
+        }
+    }
+}
+
 /// How many rows the kernels have emitted in this generation.
 fn kernel_rows(local: &mut Local) -> u64 {
     let nodes = local.catalog().graph.nodes.clone();
