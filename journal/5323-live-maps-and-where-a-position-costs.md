@@ -22,7 +22,7 @@ So each step of a drag sends the whole viewport again, and not only what has com
 | Full size, with 5,000 maps that want every epoch | 10.4 | 10.6 | 8 s |
 | Full size, with the join, in two later runs | 12.0 and 13.0 | 1.3 and 1.4 | 453 and 667 ms |
 | The same, with 5,000 maps that want news every 250 ms | 14.3 and 14.4 | 6.0 and 8.5 | 3.7 and 2.7 s, while other programs took part of the gateway's two cores |
-| The same, with 20 new viewports a second | 14.3 | 6.5 | 8.6 s, and a new viewport took 15 s |
+| The same, with 20 new viewports a second | 14.3 and 13.9 | 6.5 and 8.8 | 8.6 and 2.4 s. A new viewport took 15 and 8 s at the median. |
 | A fifth of the trucks and maps on two cores, with the join | 12.0 | 2.5 | 399 ms |
 | The same, with 1,000 maps that want news every 250 ms | 11.1 | 9.5 | 443 ms |
 | The same, with five new viewports a second | 13.7 | 11.3 | 485 ms |
@@ -44,5 +44,5 @@ Each figure is one run, and the builds also differ by other changes of the engin
 - **The join waits for memory.** With 32 corners, the tree takes 9% of a worker, finding a box's row in the ordered state 17%, and decoding and copying fences 12%. The test of a point in a polygon takes 1.4%.
   We had planned to cache prepared fences, and that would save only this last part. A copy of the small rows beside the tree would save the 17%, for twice the memory.
 - **A large fence is decoded for each pair.** With 1,000 corners, decoding and copying take 34% and the test 16%. Decoding with `memchr` gave no gain that we could measure, and was dropped. An index of a fence's edges helps only once a column can refer to a shape without copying it.
-- **A new viewport scans its view.** An index on a `BoxKey` would need workers to skip along the Z-order, and would double the cost of storing a position.
+- **A new viewport scans its view.** Once more than four wait, the workers send all rows again, which probably keeps that queue long. An index on a `BoxKey` would need workers to skip along the Z-order, and would double the cost of storing a position.
 - **The gateway's time is spread thin** over 5,000 small projections and messages. No function has more than 4% of it.
