@@ -11,7 +11,7 @@ On 300 workers at 1M Courier events a second, results lagged 0.5 to 0.8 s while 
 
 ## The decision
 
-Below 4 GiB of state, moves are as before. That figure is a guess: the harm was seen from about 20 GB on. Above it, [the page on teams](../docs/explanation/teams.md#when-moves-are-costly) has the rules.
+Below 4 GiB of state, moves are as before. That figure is a guess: the harm was seen from about 20 GB on. Above it, these were the rules, until [5240](5240-one-planner-places-the-work.md) replaced them.
 
 - **One early deal, and then only for need.** The first deal goes by the number of views, and gave 102 of 150 workers to a team that needed 19. At 400,000 a second, a deal at 22 GB took 3 to 6 s, and the next one took 20. No threshold in bytes tells them apart, since 1M a second reaches 22 GB within seconds. So a deal is early while the state is 1.5 times its average of the last 10 s.
 - **Two replicas move at a time, and none during a recovery.** Preloads that are called off stop reading at once.

@@ -1,5 +1,7 @@
 """Statements beside a view that spins in a fork, and the leader's other decisions on views and workers."""
 
+import random
+import statistics
 import time
 
 from rig import CONTROL, Cluster, bug, main, spawn, until
@@ -174,6 +176,44 @@ def cut_off_resume_stops_running_view():
                 return bool(stops), f"in attempt {attempt}, the stops are {stops}"
             assert until(lambda: not cluster.forked(), 30)
         return False, "the view ran again after each RESUME"
+
+
+@bug
+def busy_fork_needs_one_worker():
+    """P185. While a forked view keeps both workers busy, `workers_needed` tells the autoscaler to keep one."""
+    draws = random.Random(1)
+
+    def points(keys):
+        return [{"id": key, "lon": draws.uniform(-120, -75), "lat": draws.uniform(28, 46)} for key in keys]
+
+    # The control does the same work without a fork, since no view comes near so high a limit.
+    with Cluster(flags={"worker": ["--memory", "2GiB", *(["--view-cpu-limit", "1h"] if CONTROL else [])]}) as cluster:
+        for table, count in ("trucks", 10_000), ("loads", 200):
+            cluster.run(f"CREATE TABLE {table} (id INT PRIMARY KEY, lon FLOAT8, lat FLOAT8)")
+            assert cluster.send(table, points(range(count)))[0] == 200
+        cluster.run("CREATE MATERIALIZED VIEW fleet AS SELECT count(*), max(lat) FROM trucks")
+        cluster.run("""CREATE MATERIALIZED VIEW nearest AS SELECT l.id AS load, n.id AS truck FROM loads l, LATERAL (SELECT id FROM trucks t
+            ORDER BY sin(radians(t.lat - l.lat) / 2) ^ 2 + cos(radians(t.lat)) * cos(radians(l.lat)) * sin(radians(t.lon - l.lon) / 2) ^ 2
+            LIMIT 3) n""", timeout=120)
+
+        def drive(seconds):
+            """Each truck reports about once in five seconds. Returns the statuses seen."""
+            seen, end = [], time.time() + seconds
+            while time.time() < end:
+                cluster.send("trucks", points(draws.sample(range(10_000), 2000)))
+                seen.append(cluster.status())
+                time.sleep(1)
+            return seen
+
+        drive(25)
+        before, start = cluster.cpu_seconds("w1") + cluster.cpu_seconds("w2"), time.time()
+        seen = drive(20)
+        cores = (cluster.cpu_seconds("w1") + cluster.cpu_seconds("w2") - before) / (time.time() - start)
+    assert cores > 1.3, f"the workers took only {cores:.1f} cores"
+    needed = statistics.median(status["workers_needed"] for status in seen)
+    lags = [fork["lag_ms"] for status in seen for fork in status.get("forks", [])]
+    fork = f"a fork was up to {max(lags)} ms behind" if lags else "there was no fork"
+    return needed < 2, f"two workers took {cores:.1f} cores, {fork}, and workers_needed was {needed:g}"
 
 
 if __name__ == "__main__":

@@ -24,8 +24,8 @@ pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use reqwest::Url;
 pub use status::{
-    Backfill, FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, SourceLag, Status, Stop,
-    TeamPlacement, Usage, WorkerStatus,
+    Backfill, Decision, FailingView, PathStep, Placement, Plan, PoolStatus, Rebalance, SlowEpoch, SourceLag, Status,
+    Stop, TeamPlacement, Usage, WorkerStatus,
 };
 pub use subscription::Subscription;
 pub use token::Token;

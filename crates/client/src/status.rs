@@ -84,6 +84,8 @@ pub struct WorkerStatus {
     pub state: String,
     pub vnodes: u16,
     pub weight: f64,
+    /// How fast it computes, as a share of the speed of its pool's faster workers.
+    pub speed: f64,
     pub busy: f64,
     /// The size of all of the worker's state. The next three fields give what it takes in memory, on the worker's disk
     /// and in the store.
@@ -187,9 +189,13 @@ pub struct PoolStatus {
     pub name: String,
     /// Why a team exists.
     pub reason: String,
-    /// Both twins of a team that runs twice, and why its pool has twins or has none.
+    /// Both twins of a team that runs twice, and why it has twins or has none.
     pub twins: Vec<PoolStatus>,
     pub twins_reason: String,
+    /// Its load, as a share of the most that its workers could keep up with.
+    pub strain: f64,
+    /// A pool has one, and so has its first team.
+    pub plan: Option<Plan>,
     pub views: u32,
     pub workers: u32,
     pub state: String,
@@ -201,6 +207,23 @@ pub struct PoolStatus {
     /// The fields that this client does not know.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
+}
+
+/// What limits a pool, and why work was moved in it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Plan {
+    pub limit: String,
+    /// The latest, oldest first.
+    pub decisions: Vec<Decision>,
+}
+
+/// A move for the load, and its reason.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Decision {
+    pub epoch: Epoch,
+    pub reason: String,
 }
 
 /// A view or a table that the cluster has stopped, and why.

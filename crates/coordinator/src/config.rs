@@ -24,10 +24,9 @@ pub struct Config {
     pub cold_bytes_max: u64,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
-    /// What vnodes cost is averaged over this long. A worker must be uneven in two such windows before any move.
-    pub skew_window: Duration,
-    /// Once the teams have this much state together, their moves take turns, and are made only where they are needed.
-    pub costly_state_bytes: u64,
+    /// The lag that even the smallest move is taken to cause, in seconds for a second. No move for the load comes before it
+    /// would have saved that much.
+    pub move_lag: f64,
     /// A pool with so many workers runs each team twice while it has the room. `None` turns twins off.
     pub twins_from_workers: Option<usize>,
     /// For tests and measurements: twins are made without a wait, and kept whatever the load.
@@ -60,8 +59,7 @@ impl Config {
             checkpoint_interval_max: Duration::from_secs(5),
             cold_bytes_max: 16 << 20,
             failure_timeout: Duration::from_secs(1),
-            skew_window: Duration::from_secs(6),
-            costly_state_bytes: 4 << 30,
+            move_lag: 1.0,
             twins_from_workers: Some(20),
             forces_twins: false,
             routing: None,

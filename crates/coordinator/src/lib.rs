@@ -4,15 +4,17 @@
 //! the next entry leads, so a deposed leader finds out before it can acknowledge, dispatch or publish anything.
 //!
 //! - `log` is the store's side: entries, the `Ledger` that they add up to, and the collection of garbage.
-//! - `leader` is the deciding side, a state machine without I/O. It asks `seal` what goes into an epoch, and `steer`
-//!   who runs it.
+//! - `leader` is the deciding side, a state machine without I/O. It asks `seal` what goes into an epoch, `planner` which workers
+//!   serve which team, by what `measure` has found, and `steer` how a team gets to those.
 //! - [`run`] connects the two to the network and the store.
 
 mod config;
 mod leader;
 mod log;
+mod measure;
 mod merger;
 mod node;
+mod planner;
 mod seal;
 mod standby;
 mod steer;

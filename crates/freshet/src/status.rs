@@ -41,6 +41,10 @@ fn describe(status: &Status) -> Result<()> {
         print(format_args!("the pool {} waits for {}", pool.name, pool.waits_for))?;
     }
     status.build.iter().try_for_each(print)?;
+    let plans = || status.pools.iter().filter_map(|pool| pool.plan.as_ref());
+    for plan in plans().filter(|plan| !plan.limit.is_empty()) {
+        print(format_args!("limit: {}", plan.limit))?;
+    }
     if let Some(bottleneck) = &status.bottleneck {
         print(format_args!("bottleneck: {bottleneck}"))?;
     }
@@ -67,10 +71,11 @@ fn describe(status: &Status) -> Result<()> {
 
     if status.teams.len() > status.pools.len() {
         let teams = status.teams.iter().map(|team| {
-            let figures = [team.views.to_string(), team.workers.to_string(), format!("{} ms", team.lag_ms)];
-            [[team.name.clone(), team.reason.clone(), team.state.clone()], figures].concat()
+            let strain = format!("{:.0}%", team.strain * 100.0);
+            let figures = vec![team.views.to_string(), team.workers.to_string(), strain, format!("{} ms", team.lag_ms)];
+            [vec![team.name.clone(), team.reason.clone(), team.state.clone()], figures].concat()
         });
-        let headings = ["team", "has", "state", "views", "workers", "behind"];
+        let headings = ["team", "has", "state", "views", "workers", "strain", "behind"];
         print(format_args!("\n{}", table::grid(headings, teams, |column| column >= 3)))?;
     }
 
@@ -79,7 +84,7 @@ fn describe(status: &Status) -> Result<()> {
             vec![twin.name.clone(), twin.state.clone(), twin.workers.to_string(), format!("{} ms", twin.lag_ms)]
         });
         let twins = table::grid(["twin", "state", "workers", "behind"], twins, |column| column >= 2);
-        print(format_args!("\nEach team runs twice: {}.\n{twins}", twinned.twins_reason))?;
+        print(format_args!("\nThese teams run twice: {}.\n{twins}", twinned.twins_reason))?;
     }
 
     let workers = status.workers.iter().map(|worker| {
@@ -89,14 +94,19 @@ fn describe(status: &Status) -> Result<()> {
             worker.state.clone(),
             worker.vnodes.to_string(),
             format!("{:.2}", worker.weight),
+            format!("{:.0}%", worker.speed * 100.0),
             format!("{:.0}%", worker.busy * 100.0),
             HumanBytes(worker.usage.memory_bytes).to_string(),
             HumanBytes(worker.state_bytes).to_string(),
             HumanBytes(worker.disk_bytes).to_string(),
         ]
     });
-    let headings = ["worker", "pool", "state", "vnodes", "weight", "busy", "memory", "state size", "disk"];
+    let headings = ["worker", "pool", "state", "vnodes", "weight", "speed", "busy", "memory", "state size", "disk"];
     print(format_args!("\n{}", table::grid(headings, workers, |column| column >= 3)))?;
+
+    for decision in plans().flat_map(|plan| plan.decisions.iter().rev().take(REBALANCES_SHOWN)) {
+        print(format_args!("at epoch {}, {}", decision.epoch, decision.reason))?;
+    }
 
     if status.rebalances.is_empty() {
         return Ok(());

@@ -13,7 +13,6 @@
 //! workers are then given weights in proportion to their numbers of vnodes, [`place`] leaves that assignment as it is.
 
 mod bundle;
-mod deal;
 mod places;
 mod quota;
 mod skew;
@@ -26,9 +25,8 @@ use freshet_protocol::{Name, Rank, VNODES, Vnode};
 pub use crate::bundle::UNBUNDLED_WORKERS_MAX;
 pub use crate::places::take_places;
 use crate::quota::Quotas;
-pub use crate::skew::{Cost, EXTRA_VNODES_MAX, Relief, relieve};
+pub use crate::skew::{Cost, EXTRA_VNODES_MAX, Relief, Size, relieve};
 use crate::straw::Drawer;
-pub use deal::{deal, neediest};
 
 /// A worker that can be given vnodes.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 //! Corrects skew: evens out a placement by the measured costs of its vnodes.
 //!
-//! A worker's *score* is its compute time or its state size for each thread, divided by the mean, whichever is higher.
+//! A worker's *score* is its compute time for its speed and threads, or its state size for each thread, divided by the mean, whichever is higher.
 //! The worker with the highest score gives one vnode at a time to the worker with the most room. It chooses the vnode
 //! that minimizes the higher of their two scores afterwards. A vnode that outweighs all its worker's others stays where
 //! it is, and those others move away.
@@ -11,7 +11,7 @@ use freshet_protocol::{Rank, VNODES};
 const SKEWED: f64 = 1.25;
 /// A worker is underused if it has less than this share of both the mean time and the mean number of vnodes. That is
 /// typical of a straggler that was relieved, and has since recovered.
-const UNDERUSED: f64 = 0.7;
+const UNDERUSED: f64 = 0.8;
 /// A worker gives up vnodes until its score is down to this, or to the mean if the move is also for an underused worker.
 const EVEN: f64 = 1.05;
 /// State may be this much more uneven than compute time, since only uneven time delays every epoch.
@@ -24,7 +24,25 @@ const MOVED_VNODES_MAX: usize = VNODES / 20;
 /// may move only 5% more than an even share. The rest of the 5% is for rounding.
 pub const EXTRA_VNODES_MAX: f64 = 196.0;
 
-/// The compute time and the state size of a vnode on its present owner. Each may be in any unit. A resource that is
+/// How much a worker can do.
+#[derive(Clone, Copy, Debug)]
+pub struct Size {
+    pub threads: u16,
+    /// Of each thread, as a share of the full speed.
+    pub speed: f64,
+}
+
+impl Size {
+    pub const fn of_threads(threads: u16) -> Size {
+        Size { threads, speed: 1.0 }
+    }
+
+    pub fn cores(self) -> f64 {
+        f64::from(self.threads) * self.speed
+    }
+}
+
+/// The compute time at full speed and the state size of a vnode. Each may be in any unit. A resource that is
 /// zero for all vnodes is ignored.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
@@ -39,6 +57,8 @@ pub struct Relief {
     pub owners: Vec<Rank>,
     /// The overloaded or underused workers that the move helps, the worst first. There is at least one.
     pub helped: Vec<Rank>,
+    /// Whether the worst of them is so by its time, and not by its state.
+    pub is_for_time: bool,
 }
 
 struct Worker {
@@ -88,17 +108,18 @@ impl Worker {
 
 /// Proposes moves that even out the measured load. `None` if the placement is even enough, or no move would help.
 ///
-/// `owners` and `costs` are by vnode, and `threads` is by rank. Every worker keeps at least one vnode.
-pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relief> {
+/// `owners` and `costs` are by vnode, and `sizes` is by rank. Every worker keeps at least one vnode.
+pub fn relieve(owners: &[Rank], costs: &[Cost], sizes: &[Size]) -> Option<Relief> {
     assert_eq!((owners.len(), costs.len()), (VNODES, VNODES), "there is an owner and a cost for every vnode");
-    let all_threads: f64 = threads.iter().copied().map(f64::from).sum();
+    let all_threads: f64 = sizes.iter().map(|size| f64::from(size.threads)).sum();
+    let all_cores: f64 = sizes.iter().map(|size| size.cores()).sum();
     let (time, state): (f64, f64) = (costs.iter().map(|it| it.time).sum(), costs.iter().map(|it| it.state).sum());
-    let worker = |&threads: &u16| {
-        let share = f64::from(threads) / all_threads;
-        let fair = Cost { time: time * share, state: state * share };
+    let worker = |size: &Size| {
+        let share = f64::from(size.threads) / all_threads;
+        let fair = Cost { time: time * size.cores() / all_cores, state: state * share };
         Worker { vnodes: Vec::new(), total: Cost::default(), fair, fair_vnodes: VNODES as f64 * share }
     };
-    let mut workers: Vec<Worker> = threads.iter().map(worker).collect();
+    let mut workers: Vec<Worker> = sizes.iter().map(worker).collect();
     for (vnode, owner) in owners.iter().enumerate() {
         workers[owner.index()].vnodes.push(vnode);
         workers[owner.index()].add(costs[vnode], 1.0);
@@ -121,6 +142,7 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
         return None;
     }
 
+    let are_for_time = Vec::from_iter(workers.iter().map(|worker| worker.ratio(0) >= worker.ratio(1)));
     let (mut owners, mut givers, mut moved) = (owners.to_vec(), Vec::from_iter(0..workers.len()), 0);
     while moved < MOVED_VNODES_MAX {
         let worst = givers.iter().copied().max_by(|&a, &b| workers[a].score().total_cmp(&workers[b].score()));
@@ -136,7 +158,7 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
     uneven.retain(|(rank, before, distance)| before - distance(&workers[*rank]) >= GAIN_MIN);
     uneven.sort_by(|a, b| b.1.total_cmp(&a.1));
     let helped: Vec<_> = uneven.into_iter().map(|(rank, ..)| Rank(rank as u16)).collect();
-    (!helped.is_empty()).then_some(Relief { owners, helped })
+    Some(Relief { is_for_time: are_for_time[helped.first()?.index()], owners, helped })
 }
 
 /// Moves the vnode that helps `giver` most, if any helps. Returns the vnode and the worker that takes it.

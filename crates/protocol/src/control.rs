@@ -220,6 +220,8 @@ pub struct Echo {
 pub struct Pace {
     /// The share of the time spent computing.
     pub busy: f32,
+    /// How many threads computed, on average over all the time. It is at least `busy`.
+    pub busy_threads: f32,
     /// The wall time that a fixed amount of work lately took, in any unit that all workers share.
     pub effort: f32,
 }

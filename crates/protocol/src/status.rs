@@ -65,7 +65,12 @@ impl Status {
         let of_teams = self.teams.iter_mut().flat_map(|team| {
             let of_twins =
                 team.twins.iter_mut().flat_map(|twin| [&mut twin.computed_epoch, &mut twin.checkpoint_epoch]);
-            of_twins.chain([&mut team.visible_epoch, &mut team.computed_epoch, &mut team.checkpoint_epoch])
+            let of_plan = team.plan.iter_mut().flat_map(|plan| &mut plan.decisions).map(|it| &mut it.epoch);
+            of_twins.chain(of_plan).chain([
+                &mut team.visible_epoch,
+                &mut team.computed_epoch,
+                &mut team.checkpoint_epoch,
+            ])
         });
         of_teams
             .chain([&mut self.sealed_epoch, &mut self.computed_epoch, &mut self.checkpoint_epoch])
@@ -131,8 +136,31 @@ pub struct TeamStatus {
     pub rebalances: Vec<Rebalance>,
     /// Twins A and B, or nothing if the team runs once. The team's own progress is that of the twin that is ahead.
     pub twins: Vec<TwinStatus>,
-    /// Why its pool has twins, or why it has none.
+    /// Why it has twins, or why it has none.
     pub twins_reason: String,
+    /// Its load, as a share of the most that its workers could keep up with. Of two twins, the lesser counts.
+    pub strain: f32,
+    /// A first team has that of its pool.
+    pub plan: Option<PlanStatus>,
+}
+
+/// What the planner makes of one pool.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlanStatus {
+    /// As [`TeamStatus::workers_needed`], for all its teams and forks together.
+    pub workers_needed: u32,
+    /// What will hold it back first, if the load grows.
+    pub limit: String,
+    /// This leader's latest, oldest first.
+    pub decisions: Vec<Decision>,
+}
+
+/// A move that the planner has made, and why.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    /// The newest that was sealed then.
+    pub epoch: Epoch,
+    pub reason: String,
 }
 
 /// How far one of a team's two replicas has come. The fields mean what they do in [`TeamStatus`].
@@ -176,7 +204,7 @@ impl TeamStatus {
             sum.views += team.views;
             sum.is_building |= team.is_building;
             sum.workers += team.workers;
-            sum.workers_needed += team.workers_needed;
+            sum.strain = sum.strain.max(team.strain);
             sum.visible_epoch = sum.visible_epoch.min(team.visible_epoch);
             sum.computed_epoch = sum.computed_epoch.min(team.computed_epoch);
             sum.checkpoint_epoch = sum.checkpoint_epoch.min(team.checkpoint_epoch);
@@ -186,6 +214,7 @@ impl TeamStatus {
             sum.table_stops.extend_from_slice(&team.table_stops);
             sum.full_tables.extend_from_slice(&team.full_tables);
         }
+        sum.workers_needed = first.plan.as_ref().map_or(first.workers_needed, |plan| plan.workers_needed);
         sum.rebalances.sort_by_key(|rebalance| rebalance.epoch);
         Some(sum)
     }
@@ -250,6 +279,8 @@ pub struct WorkerStatus {
     pub threads: u16,
     pub vnodes: u16,
     pub weight: f64,
+    /// How fast it computes, as a share of the speed of its pool's faster workers.
+    pub speed: f32,
     /// The share of its time that it lately spent computing.
     pub busy: f32,
     /// All of its state, wherever that is.

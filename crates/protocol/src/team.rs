@@ -9,21 +9,41 @@
 
 use std::fmt;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{DEFAULT_POOL, Generation, Name};
 
-/// The fewest workers that each of a pool's teams may have, if the pool has enough of them.
+/// The number of workers by which a pool gets teams and twins.
 ///
-/// A worker of a team of `k` owns `1 / (k * teams)` of all vnodes, and one join or leave may move `1 / workers + 5%` of them.
-pub fn team_workers_min(workers: usize, teams: usize) -> usize {
-    replica_workers_min(workers, teams).max(2)
+/// Either moves most vnodes, which no single join may, and a pool's size often swings by a few workers. So joiners count only
+/// once they have stayed for a while, or have made the pool so much larger that many vnodes move in any case.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SettledSize {
+    workers: usize,
+    /// For how long the pool has had more.
+    exceeded: Duration,
 }
 
-/// The same for each of so many replicas that are twins. A twin may have one worker, since the other hides its loss.
-pub fn replica_workers_min(workers: usize, replicas: usize) -> usize {
-    (20 * workers).div_ceil((20 + workers) * replicas)
+impl SettledSize {
+    const PATIENCE: Duration = Duration::from_secs(300);
+
+    /// The pool has had so many workers since the last call. Gives the number that counts.
+    pub fn follow(&mut self, workers: usize, elapsed: Duration) -> usize {
+        self.exceeded += elapsed;
+        if workers <= self.workers || 4 * workers >= 5 * self.workers || self.exceeded >= Self::PATIENCE {
+            *self = SettledSize { workers, exceeded: Duration::ZERO };
+        }
+        self.workers
+    }
+}
+
+/// The fewest workers that may serve so many of a pool's `replicas`.
+///
+/// Each of `k` workers owns `served / (k * replicas)` of all vnodes, and one join or leave may move `1 / workers + 5%` of them.
+pub fn replica_workers_min(workers: usize, replicas: usize, served: usize) -> usize {
+    (20 * workers * served).div_ceil((20 + workers) * replicas)
 }
 
 /// A first team has its pool's name, and any other has a number after that, as in `default/3`. No number is used twice.

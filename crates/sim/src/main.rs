@@ -98,6 +98,9 @@ struct Load {
     /// Give one machine a lasting fault in each minute
     #[arg(long)]
     faults: bool,
+    /// Slow a sixth of the workers to half their speed, and one to a fifth
+    #[arg(long)]
+    slow_workers: bool,
 }
 
 fn simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -252,6 +255,7 @@ fn loads(flags: &Flags) -> usize {
         may_have_twins: flags.load.twins,
         is_steady: flags.load.steady,
         has_faults: flags.load.faults,
+        has_slow_workers: flags.load.slow_workers,
         has_side_pool: false,
     };
     let mut passed = flags.run(|seed, _| freshet_sim::run_with_costs(seed, setup));

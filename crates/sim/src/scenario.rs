@@ -238,10 +238,8 @@ impl Scenario {
             return freshet_coordinator::Config { twins_from_workers, ..usual };
         }
         let Scenario { routing, checkpoint_interval, .. } = *self;
-        let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {
-            skew_window,
-            costly_state_bytes: if self.early_twins && self.coordinators == 3 { 0 } else { u64::MAX },
+            move_lag: if self.uneven { usual.move_lag / 1000.0 } else { usual.move_lag },
             cold_bytes_max: if self.checkpoint_stretch > 1 && self.gateways == 1 { usual.cold_bytes_max } else { 0 },
             forces_twins: self.early_twins && self.gateways > 1,
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },

@@ -203,7 +203,8 @@ impl Compute for ComputeThread {
         // The more it has computed, the more its own jobs tell.
         let busy = busy.div_duration_f32(window).min(1.0);
         let stretch = self.stretch.max(self.crowding.stretch(now) * (1.0 - busy));
-        Pace { busy, effort: stretch * tally.probe.as_secs_f32() * 1e6 }
+        let busy_threads = (cpu.div_duration_f32(window) * self.stretch).max(busy);
+        Pace { busy, busy_threads, effort: stretch * tally.probe.as_secs_f32() * 1e6 }
     }
 
     fn note_waiting(&mut self, is_waiting: bool) {

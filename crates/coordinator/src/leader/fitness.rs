@@ -29,7 +29,7 @@ impl Leader {
         }
     }
 
-    /// Of each pool that has several teams or twins.
+    /// Of each pool that has several teams or twins. A twin may have no other member to be compared with.
     fn pool_norms(&self) -> BTreeMap<Name, PoolNorm> {
         let pools = self.crews.keys().filter(|replica| replica.is_first()).map(|first| first.team.pool());
         let norm = |pool| {

@@ -4,20 +4,18 @@
 //! [`Leader::committed`] carries it out once it is durable. One entry is in flight at a time.
 
 mod cut_off;
-mod dealing;
 mod door;
 mod fitness;
 mod gateways;
-mod gauge;
 mod lease;
+mod planning;
 mod rest;
 mod runners;
-mod sizing;
 mod status;
+mod survey;
 mod teams;
 mod tidying;
 mod time;
-mod turns;
 mod twins;
 mod unpinning;
 mod workers;
@@ -63,7 +61,7 @@ pub struct Leader {
     crews: BTreeMap<Replica, Crew>,
     /// The teams that a worker has called for, and that the next entry is to open.
     unopened: BTreeSet<Replica>,
-    dealers: dealing::Dealers,
+    planning: planning::Planning,
     fitness: crate::steer::Fitness,
     twin_closures: BTreeMap<TeamId, twins::Closure>,
     pub door: door::Door,
@@ -134,7 +132,7 @@ impl Leader {
             cut_off: CutOff::new(now, ledger.yielded),
             ledger,
             config,
-            dealers: Default::default(),
+            planning: Default::default(),
             fitness: Default::default(),
             twin_closures: BTreeMap::new(),
             door: door::Door::default(),
@@ -259,7 +257,7 @@ impl Leader {
             self.hang_ups.push(peer.clone());
             self.outbox.push((peer, Message::Knock(identity.incarnation)));
         }
-        self.deal(now);
+        self.plan_pools(now);
         self.observe(now);
         self.acknowledge(now);
         note(&mut self.timings.admission_ms, self.sealer.waited(now));

@@ -1,5 +1,6 @@
 //! Puts what the leader knows into an operator's words.
 
+mod plan;
 mod state;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -68,6 +69,7 @@ impl Leader {
                 None => team,
             });
         }
+        self.add_plans(now, &mut teams);
         let late_rows = |crew: &Crew| self.twin_of(crew).map_or(0, |twin| twin.late_rows).max(crew.late_rows);
         let late_rows: u64 = default().filter(|crew| crew.id.twin == Twin::A).map(late_rows).sum();
         let mut workers = by_process(workers);
@@ -146,13 +148,30 @@ impl Leader {
         self.crews.values().flat_map(|crew| crew.steering.roster.iter()).filter(|known| known.peer.is_some())
     }
 
-    fn team_status(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> TeamStatus {
-        let ledger = self.ledger.replica(&crew.id);
-
-        let (state, waits_for) = self.ailment(now, crew, workers).unwrap_or((ClusterState::Healthy, String::new()));
-        let is_overloaded = state == ClusterState::Overloaded
+    fn needs_more_workers(&self, now: Instant, crew: &Crew, state: ClusterState) -> bool {
+        // A move or a recovery hides the state `overloaded`.
+        let holds_back = self.sealer.waited(now) > OVERLOADED_AFTER && self.strictest_crew(now).id == crew.id;
+        (state == ClusterState::Overloaded || holds_back)
             && crew.admission.restraint(now) != Some(Restraint::Checkpoint)
-            && self.store_refusal(crew).is_none();
+            && self.store_refusal(crew).is_none()
+    }
+
+    /// Gives each pool's first team the pool's plan.
+    fn add_plans(&self, now: Instant, teams: &mut [TeamStatus]) {
+        // A fork that is behind only needs what its load says, unless it holds producers back, which its trunk then shows.
+        let is_short = |team: &&TeamStatus| {
+            !team.name.is_fork() && self.needs_more_workers(now, &self.crews[&Replica::of(&team.name)], team.state)
+        };
+        let short_pools = BTreeSet::from_iter(teams.iter().filter(is_short).map(|team| team.name.first_of_pool()));
+        for first in teams.iter_mut().filter(|team| team.name.is_first()) {
+            first.plan = Some(self.plan_status(first.name.pool(), short_pools.contains(&first.name)));
+        }
+    }
+
+    fn team_status(&self, now: Instant, crew: &Crew, workers: &[WorkerStatus]) -> TeamStatus {
+        let (ledger, plan) = (self.ledger.replica(&crew.id), self.plan_of(crew.id.team.pool()));
+        let (state, waits_for) = self.ailment(now, crew, workers).unwrap_or((ClusterState::Healthy, String::new()));
+        let is_overloaded = self.needs_more_workers(now, crew, state);
         let stopped_tables = ledger.members.stopped_tables.iter().map(|stop| stop.table);
         let (forked, view_stops): (Vec<_>, _) =
             ledger.members.stopped.iter().cloned().partition(|it| it.is_elsewhere());
@@ -161,14 +180,14 @@ impl Leader {
             reason: String::new(),
             views: ledger.rules_of(&crew.id.team).map_or(0, |rules| rules.views.iter().count() as u32),
             workers: ledger.members.workers.len() as u32,
-            load: crew.sizing.load().unwrap_or(0.0) as f32,
+            load: self.busy_workers(crew) as f32,
             is_in_transit: ledger.is_starting() || ledger.is_closing(),
             is_building: ledger.is_building(),
             visible_epoch: Epoch(0),
             lag_ms: crew.admission.backlog_age(now).as_millis() as u64,
             state,
             waits_for,
-            workers_needed: crew.sizing.workers_needed(ledger.members.workers.len(), is_overloaded),
+            workers_needed: self.workers_needed(&[crew], is_overloaded),
             computed_epoch: crew.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
             backlog_rows: crew.admission.backlog_rows(),
@@ -180,7 +199,9 @@ impl Leader {
             full_tables: stopped_tables.filter(|table| ledger.state.held.is_full(*table)).collect(),
             rebalances: crew.steering.rebalances(&ledger),
             twins: Vec::new(),
-            twins_reason: self.twins_reason(crew.id.team.pool()).into(),
+            twins_reason: plan.map_or("", |plan| plan.layout.twins_reason(&crew.id.team)).into(),
+            strain: crew.meter.strain.unwrap_or(0.0) as f32,
+            plan: None,
         }
     }
 }
@@ -208,6 +229,7 @@ fn of_twins(first: TeamStatus, second: TeamStatus) -> TeamStatus {
         workers: first.workers + second.workers,
         computed_epoch: first.computed_epoch.max(second.computed_epoch),
         lag_ms: first.lag_ms.min(second.lag_ms),
+        strain: first.strain.min(second.strain),
         backlog_rows: first.backlog_rows.min(second.backlog_rows),
         rebalances: [first.rebalances, second.rebalances].concat(),
         ..first
@@ -248,7 +270,7 @@ impl Crew {
             let state = match known {
                 _ if !roster.is_alive(now, known) => WorkerState::Down,
                 _ if known.progress.draining => WorkerState::Draining,
-                _ if known.speed.is_slow() => WorkerState::Slow,
+                _ if known.verdict.is_slow() => WorkerState::Slow,
                 _ if owner.is_some_and(|(member, _)| *member == known.identity) => WorkerState::Active,
                 _ => WorkerState::Joining,
             };
@@ -265,6 +287,7 @@ impl Crew {
                 threads: known.identity.threads,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight,
+                speed: known.speed as f32,
                 busy: if state == WorkerState::Down { 0.0 } else { known.busy },
                 state_bytes: known.vitals.state_bytes,
                 resident_bytes: known.vitals.resident_bytes,
@@ -284,6 +307,7 @@ impl Crew {
             threads: 0,
             vnodes,
             weight: 0.0,
+            speed: 0.0,
             busy: 0.0,
             state_bytes: 0,
             resident_bytes: 0,

@@ -15,21 +15,10 @@ use tokio::time::Instant;
 use super::Leader;
 use super::workers::{Crew, DISPATCH_AHEAD_MAX};
 use crate::log::{Record, ReplicaRecord};
-use crate::seal::Restraint;
-use crate::steer::{BUSY_MAX, Known, MoveCost, OtherTwin, Outlook};
+use crate::steer::{Known, OtherTwin};
 
 /// A twin is behind once rows have waited this much longer for it than for the other.
 const BEHIND: Duration = Duration::from_millis(300);
-/// A pool gives its twins up once one has been far behind for this long, and is not catching up. The log is kept for it meanwhile.
-const STRAGGLING_MAX: Duration = Duration::from_secs(30);
-const FAR_BEHIND: Duration = Duration::from_secs(2);
-/// It has this long if it is new or recovering, or if the moves that would end the twins are costly.
-const STARTING_MAX: Duration = Duration::from_secs(180);
-/// A replica counts as fully busy if its members are this busy on average, and rows wait this long for room in an epoch and then for it.
-const BUSY_WHILE_LATE: f64 = 0.5;
-const LATE: Duration = Duration::from_millis(1500);
-/// A new catalog keeps members busy for up to so many epochs, whatever the load.
-const NEW_CATALOG_EPOCHS: u64 = 20;
 /// A twin that was closed is opened again after this long, doubled for each time in a row that it was closed young.
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
 const REOPEN_DOUBLINGS_MAX: u32 = 6;
@@ -79,24 +68,17 @@ impl Leader {
     pub(super) fn show_twin(&mut self, now: Instant, name: &Replica) {
         let crew = &self.crews[name];
         let twin = self.started_twin_of(crew);
-        let is_held_up = |crew: &Crew| crew.admission.restraint(now).is_some_and(|it| it != Restraint::Compute);
-        let trails =
-            |by| twin.is_some_and(|it| self.is_behind(now, crew, it, by) || is_held_up(crew) && !is_held_up(it));
-        let straggles = trails(FAR_BEHIND);
+        let trails = twin.is_some_and(|twin| self.is_behind(now, crew, twin, BEHIND));
         let other = twin.map(|twin| OtherTwin {
             is_moving: twin.steering.is_rebalancing(),
             needs_cover: twin.steering.is_handing_over()
-                || twin.steering.catch_up.is_some() && !trails(BEHIND)
+                || twin.steering.catch_up.is_some() && !trails
                 || self.is_behind(now, twin, crew, BEHIND),
         });
-        let is_alone = self.members_of(crew).count() == 1;
-        let yardstick = twin.filter(|_| is_alone).and_then(|twin| self.members_of(twin).find_map(Known::yardstick));
         let shown = twin.map(|twin| twin.furthest).unwrap_or_default();
         let crew = self.crews.get_mut(name).expect("it was just read");
         crew.steering.shown.upto = crew.steering.shown.upto.max(shown);
-        crew.steering.roster.yardstick = yardstick;
         crew.steering.twin = other;
-        crew.straggling_since = straggles.then(|| crew.straggling_since.unwrap_or(now));
     }
 
     /// Adds the records that open and close twins to those that the crews have proposed.
@@ -143,7 +125,7 @@ impl Leader {
 
     fn is_ready_for_twin(&self, now: Instant, first: &Crew) -> bool {
         let has_rested = |it: &Closure| now - it.at >= REOPEN_AFTER * (1 << it.young.min(REOPEN_DOUBLINGS_MAX));
-        self.has_twins(first.id.team.pool())
+        self.has_twins(&first.id.team)
             && self.may_have_twin(&first.id.team)
             && self.has_started(first)
             && !first.steering.is_rebalancing()
@@ -152,93 +134,14 @@ impl Leader {
             && self.has_free_workers(&first.id.other_twin())
     }
 
-    /// When a pool gives its twins up, twin B still serves until A has caught up on the workers of both.
+    /// When a team gives its twins up, twin B still serves until A has caught up on the workers of both.
     fn needs_twin(&self, now: Instant, first: &Crew, second: &Crew) -> bool {
         let pool = first.id.team.pool();
-        self.has_twins(pool) && !first.is_retired(now)
+        self.has_twins(&first.id.team) && !first.is_retired(now)
             || self.is_behind(now, first, second, BEHIND) && !self.crews_of(pool).any(Crew::lacks_memory)
     }
 
     pub(super) fn members_of<'a>(&'a self, crew: &'a Crew) -> impl Iterator<Item = &'a Known> {
         self.ledger.replica(&crew.id).members.workers.iter().filter_map(|worker| crew.steering.roster.process(worker))
-    }
-
-    fn busiest(&self, crew: &Crew) -> f32 {
-        self.members_of(crew).map(|known| known.busy).fold(0.0, f32::max)
-    }
-
-    /// The share of its time that the busiest member needs to keep up with the input.
-    pub(super) fn pressure(&self, now: Instant, crew: &Crew) -> f64 {
-        let (ledger, pace) = (self.ledger.replica(&crew.id), crew.gauge.pace());
-        let busiest = f64::from(self.busiest(crew));
-        let (sum, count) =
-            self.members_of(crew).fold((0.0, 0.0), |(sum, count), known| (sum + known.busy, count + 1.0));
-        let is_in_flux = crew.steering.catch_up.is_some()
-            || ledger.is_building()
-            || crew.furthest.0 < ledger.sealed().catalog.since.0 + NEW_CATALOG_EPOCHS;
-        let is_cheap = self.move_cost() == MoveCost::Low;
-        let is_busy = f64::from(sum) > BUSY_WHILE_LATE * count || is_cheap && busiest > BUSY_WHILE_LATE;
-        match busiest / pace {
-            // Members that are mostly idle may be waiting for the store, which costly moves would make worse.
-            _ if !is_busy => busiest.min(BUSY_MAX),
-            needed if self.is_late(now, crew) => needed.max(1.0),
-            needed if is_in_flux => needed.min(BUSY_MAX),
-            needed => needed,
-        }
-    }
-
-    /// Whether rows wait long for it, and it is not catching up.
-    fn is_late(&self, now: Instant, crew: &Crew) -> bool {
-        let holds_back = self.ledger.replica(&crew.id).settings().backpressure;
-        let held_back = if holds_back { self.sealer.waited(now) } else { Duration::ZERO };
-        (crew.admission.backlog_age(now) + held_back > LATE || crew.gauge.lags())
-            && !crew.gauge.is_catching_up()
-            && !crew.steering.is_reloading(now)
-    }
-
-    /// The share of its members' memory that a replica's state takes.
-    pub(super) fn memory_share(&self, crew: &Crew) -> f64 {
-        self.state_bytes(crew) / self.members_of(crew).map(|it| it.identity.memory_budget as f64).sum::<f64>().max(1.0)
-    }
-
-    pub(super) fn state_bytes(&self, crew: &Crew) -> f64 {
-        self.members_of(crew).map(|known| known.vitals.state_bytes as f64).sum()
-    }
-
-    /// All of a pool's outlook that does not depend on how its workers are dealt out.
-    pub(super) fn outlook(&self, now: Instant, pool: &str) -> Outlook {
-        let is_costly = self.move_cost() != MoveCost::Low;
-        let mut outlook = Outlook { is_unused: true, is_settled: true, ..Outlook::default() };
-        for crew in self.crews_of(pool).filter(|crew| crew.closing_since.is_none()) {
-            let ledger = self.ledger.replica(&crew.id);
-            outlook.is_unused &= !ledger.has_views(&crew.id.team);
-            outlook.is_settled &= !crew.steering.is_rebalancing() && !ledger.is_building() && !ledger.is_starting();
-            if self.has_started(crew) {
-                // Of two twins the lesser counts, as one may have lost workers or have a slow one.
-                let of_twin = self.started_twin_of(crew).map_or(f64::INFINITY, |twin| self.pressure(now, twin));
-                outlook.busiest = outlook.busiest.max(self.pressure(now, crew).min(of_twin));
-                let is_late = |crew| self.is_late(now, crew) && f64::from(self.busiest(crew)) > BUSY_WHILE_LATE;
-                outlook.is_late |= is_late(crew) && self.started_twin_of(crew).is_none_or(is_late);
-                outlook.is_recovering |= crew.steering.is_reloading(now);
-            }
-            let is_sound = self.has_started(crew) && !crew.steering.is_reloading(now);
-            let patience = if is_sound && !is_costly { STRAGGLING_MAX } else { STARTING_MAX };
-            outlook.has_straggler |=
-                crew.straggling_since.is_some_and(|since| now - since > patience) && !crew.gauge.is_catching_up();
-            outlook.has_stopped_table |= ledger.stopped_tables(ledger.members).any(|stop| stop.is_stopped());
-            let is_refused = |crew: &Crew| self.store_refusal(crew).is_some();
-            outlook.is_store_full |= is_refused(crew) && self.twin_of(crew).is_none_or(is_refused);
-            outlook.memory = outlook.memory.max(crew.lacks_memory().into()).max(self.memory_share(crew));
-        }
-        if !is_costly {
-            // Under a flood the two sides may be held up by different teams.
-            let of_side = |side| {
-                let crews = self.crews_of(pool).filter(|crew| crew.id.twin == side && self.has_started(crew));
-                crews.map(|crew| self.pressure(now, crew)).fold(0.0, f64::max)
-            };
-            outlook.busiest = outlook.busiest.max(of_side(Twin::A).min(of_side(Twin::B)));
-        }
-        outlook.deals_slowly = self.move_cost() == MoveCost::High;
-        outlook
     }
 }

@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use freshet_protocol::control::{Identity, Order, Report};
-use freshet_protocol::status::Cause;
 use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Epoch, Peer, Rank, Term};
 use tokio::time::Instant;
 
-use super::gauge::Gauge;
-use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
+use crate::measure::{self, LoadMeter, VnodeCosts};
 use crate::seal::unsaved::{allowance, pressure};
 use crate::seal::{Activity, Admission, EpochCosts, Headway, Sighting};
 use crate::steer::{RunOrders, Steering, assignment};
@@ -39,8 +37,10 @@ pub struct Crew {
     pub epoch_costs: EpochCosts,
     /// As [`Config::step_fuel`].
     step_fuel: Option<Fuel>,
-    pub sizing: Sizing,
-    pub gauge: Gauge,
+    pub meter: LoadMeter,
+    pub vnode_costs: VnodeCosts,
+    /// How many views its team had when its load was last measured.
+    views: usize,
     /// The entry in flight starts a generation, so the present one gets no more epochs.
     changing_members: bool,
     /// The entry in flight lists a finished rebalance, which the status can't show yet.
@@ -57,8 +57,6 @@ pub struct Crew {
     pub closing_since: Option<Instant>,
     /// A gateway has asked for a loan of its checkpoint.
     pub is_asked_to_lend: bool,
-    /// Since when it has been behind its twin.
-    pub straggling_since: Option<Instant>,
 }
 
 impl Crew {
@@ -79,8 +77,9 @@ impl Crew {
             headway,
             epoch_costs: EpochCosts::new(now),
             step_fuel: config.step_fuel,
-            sizing: Sizing::new(now),
-            gauge: Gauge::new(now),
+            meter: LoadMeter::new(now),
+            vnode_costs: VnodeCosts::new(now),
+            views: 0,
             steering: Steering::new(config, now, term, ledger),
             changing_members: false,
             settling: false,
@@ -91,7 +90,6 @@ impl Crew {
             opened: now,
             closing_since: None,
             is_asked_to_lend: false,
-            straggling_since: None,
         };
         crew.steering.dispatched = crew.dispatchable(ledger);
         crew
@@ -128,7 +126,7 @@ impl Crew {
             }
             Report::Loads(generation, loads) => {
                 if generation == ledger.members.generation {
-                    self.steering.skew.note(&loads);
+                    self.vnode_costs.note(&loads);
                 }
                 roster.heard_from(now, peer).is_some()
             }
@@ -158,13 +156,6 @@ impl Crew {
                 self.changing_members = false;
                 let changes = self.steering.catch_up.as_ref().map_or(&[][..], |catch_up| &catch_up.rebalances);
                 self.tracer.generation_began(now, changes);
-                if changes.iter().any(|change| change.cause == Cause::Team) {
-                    // The team may have given views away, so its earlier load says nothing.
-                    self.sizing = Sizing::new(now);
-                }
-                if changes.iter().any(|change| change.cause != Cause::Skew) {
-                    self.gauge = Gauge::new(now);
-                }
                 self.start_generation(now, ledger);
             }
             ReplicaRecord::Rebalanced(_) => self.settling = false,
@@ -262,6 +253,28 @@ impl Crew {
         self.steering.stands_still = self.id.team.is_fork() && standstill > freshet_protocol::fork::WAIT_MAX;
     }
 
+    /// Call it before the admission is told of the epochs that are `computed`.
+    fn measure_load(&mut self, now: Instant, ledger: &ReplicaLedger, computed: Epoch) {
+        // A team that has given many views away, or got many, has another load.
+        let views = ledger.rules_of(&self.id.team).map_or(0, |rules| rules.views.iter().count());
+        let before = std::mem::replace(&mut self.views, views);
+        if 4 * views.abs_diff(before) > views.max(before) {
+            self.meter = LoadMeter::new(now);
+        }
+        let members = ledger.members.workers.iter().filter_map(|worker| self.steering.roster.process(worker));
+        let busy = members.map(|it| it.busy_threads * it.speed);
+        let sighting = measure::Sighting {
+            busy_cores: busy.sum(),
+            members: ledger.members.workers.len(),
+            computed_rows: self.admission.rows_upto(computed),
+            backlog_age: self.admission.backlog_age(now),
+            is_full: self.admission.short_of_memory.is_some(),
+        };
+        // A backfill takes whatever time is left, which says nothing of the load unless the team falls behind.
+        let is_telling = !self.steering.is_rebalancing() && (!ledger.is_building() || sighting.is_behind());
+        self.meter.observe(now, is_telling.then_some(sighting));
+    }
+
     /// Sums up the members' reports.
     pub fn observe(&mut self, now: Instant, ledger: &ReplicaLedger) {
         let (members, roster) = (ledger.members, &self.steering.roster);
@@ -305,9 +318,7 @@ impl Crew {
             busiest: busiest.max(mean_just_now),
         };
         self.epoch_costs.observe(now, (!stalled).then_some(activity));
-        let busy_workers = (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64);
-        self.sizing.observe(now, busy_workers);
-        self.gauge.observe(now, busy_workers, self.admission.backlog_age(now));
+        self.measure_load(now, ledger, computed);
         self.admission.short_of_memory = short_of_memory;
         self.admission.unsaved_limit.allowance = members.workers.iter().map(allowance).reduce(|a, b| a + b);
         self.admission.observe_costliest_view(now, computed, costliest_view);

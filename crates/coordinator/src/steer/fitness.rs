@@ -61,6 +61,8 @@ pub struct Fitness {
     misreading: Option<Misreading>,
     /// When damage was last found that another worker has been given to read.
     second_opinion: Option<Instant>,
+    /// The machine that was blamed then.
+    blamed: Option<Name>,
 }
 
 fn probe_wait(seat: &Known) -> Option<Duration> {
@@ -163,6 +165,13 @@ impl Fitness {
         self.misreading.take_if(|run| now - run.last > MISREADING_LULL);
         let Some(machine) = complainers.first().map(|seat| seat.machine()) else { return false };
         let is_one_machine = complainers.iter().all(|seat| seat.machine() == machine);
+        // A machine's workers are in different teams, so some find the damage later than the others.
+        let has_others = || seats.iter().any(|seat| seat.machine() != machine);
+        self.blamed.take_if(|blamed| self.second_opinion.is_none() || !is_one_machine || **blamed != *machine);
+        if self.blamed.is_some() && has_others() {
+            self.second_opinion = Some(now);
+            return true;
+        }
         if self.second_opinion.is_some() || !is_one_machine || !stand_out(complainers, seats) {
             (self.second_opinion, self.misreading) = (self.second_opinion.and(Some(now)), None);
             return false;
@@ -170,6 +179,7 @@ impl Fitness {
         let first = self.misreading.take().filter(|run| *run.machine == *machine).map_or(now, |run| run.first);
         self.misreading = Some(Misreading { machine: machine.into(), first, last: now });
         self.second_opinion = (now - first > STORE_WAIT_MAX).then_some(now);
+        self.blamed = self.second_opinion.map(|_| machine.into());
         self.second_opinion.is_some()
     }
 }

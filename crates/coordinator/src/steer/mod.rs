@@ -5,7 +5,6 @@
 //! go on; then one more checkpoint is taken, at which nobody has to step back, and the pause is only its last changes.
 
 mod assign;
-mod dealer;
 mod elsewhere;
 mod failure;
 mod fitness;
@@ -17,15 +16,12 @@ mod preloads;
 mod replay;
 mod roster;
 mod shown;
-mod sides;
-mod skew;
 mod slow;
 mod storeless;
 mod successors;
 mod target;
 #[cfg(test)]
 mod tests_of_room;
-mod twinning;
 mod warden;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,19 +36,16 @@ use freshet_protocol::{Epoch, Generation, Name, Term};
 use tokio::time::Instant;
 
 pub use assign::assignment;
-pub use dealer::{Dealer, Demand, Hand};
 pub use failure::RECONNECT_GRACE;
 pub use fitness::Fitness;
-pub use moving::{MoveCost, Turn};
 pub use parts::RunOrders;
 pub use roster::{Deal, Known, Roster, Sharers, names};
-pub use sides::Sides;
 pub use slow::PoolNorm;
 pub use target::{Target, machines};
-pub use twinning::{BUSY_MAX, Change, Outlook, Twinning, busy_on_fewer};
 
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
+use crate::planner::Relieving;
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use forking::Remedy;
@@ -61,7 +54,6 @@ use owed::Verdict;
 use preloads::Preloads;
 use replay::ReplayCost;
 use shown::Shown;
-use skew::Skew;
 use successors::Successors;
 use warden::{Stall, TableChanges};
 
@@ -93,9 +85,6 @@ const SUSPECT_SHARE: f32 = 0.4;
 /// A move whose vnodes are preloaded waits this long at most for the other twin to be able to hide its pause.
 const COVER_WAIT_MAX: Duration = Duration::from_secs(10);
 
-/// A move or a recovery that takes longer than this no longer keeps the moves of other replicas waiting.
-const TURN_MAX: Duration = Duration::from_secs(90);
-
 /// What a replica knows of the other twin of its team.
 #[derive(Clone, Copy)]
 pub struct OtherTwin {
@@ -124,7 +113,9 @@ pub struct Steering {
     doctor: Doctor,
     /// As [`Config::routing`].
     routing: Option<Routing>,
-    pub skew: Skew,
+    /// The move for the load that the planner has found worth making, and the reason for one that has just begun.
+    pub relief: Option<Relieving>,
+    pub relief_begun: Option<String>,
     moving: Option<Move>,
     /// Since when the members have differed from what they should be.
     unbalanced: Option<Instant>,
@@ -150,7 +141,6 @@ pub struct Steering {
     /// It is a fork that has stood still for so long that no sink is to wait for its former views any more.
     pub stands_still: bool,
     pub twin: Option<OtherTwin>,
-    pub turn: Turn,
 }
 
 impl Steering {
@@ -160,7 +150,8 @@ impl Steering {
             roster: Roster::new(config.failure_timeout, now),
             doctor: Doctor::new(now, ledger.checkpoint),
             routing: config.routing,
-            skew: Skew::new(config, now),
+            relief: None,
+            relief_begun: None,
             moving: None,
             unbalanced: None,
             catch_up: None,
@@ -179,7 +170,6 @@ impl Steering {
             shown: Shown::unknown(ledger.sealed().epoch),
             stands_still: false,
             twin: None,
-            turn: Turn::Go,
         }
     }
 
@@ -187,24 +177,7 @@ impl Steering {
         self.moving.is_some() || self.unbalanced.is_some() || self.catch_up.is_some()
     }
 
-    /// As [`Steering::is_rebalancing`], but a move for skew does not count.
-    pub fn is_changing_members(&self) -> bool {
-        let changes_members = |catch_up: &CatchUp| catch_up.rebalances.iter().any(|it| it.cause != Cause::Skew);
-        self.unbalanced.is_some() || self.catch_up.as_ref().is_some_and(changes_members)
-    }
-
-    /// Whether it has begun a generation without preloading, and has not caught up since.
-    pub fn is_reloading(&self, now: Instant) -> bool {
-        self.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure && now - catch_up.began < TURN_MAX)
-    }
-
-    /// Whether it is making a planned move, or catching up after one.
-    pub fn is_using_turn(&self, now: Instant) -> bool {
-        let catching_up = self.catch_up.as_ref().filter(|it| !it.after_failure).map(|it| it.began);
-        self.moving.as_ref().map(|it| it.began).or(catching_up).is_some_and(|began| now - began < TURN_MAX)
-    }
-
-    pub fn wants_turn(&self) -> bool {
+    pub fn is_about_to_move(&self) -> bool {
         self.unbalanced.is_some() && self.moving.is_none()
     }
 
@@ -358,7 +331,6 @@ impl Steering {
                             records.extend(self.finish_catch_up(now));
                         } else if records.is_empty() {
                             let may_pause = self.is_store_calm(now, ledger)
-                                && self.turn == Turn::Go
                                 && self.twin.is_none_or(|twin| !twin.is_moving && !twin.needs_cover)
                                 && (self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
                             let far = if ledger.id.team.is_fork() { LATE } else { FAR_BEHIND };
@@ -457,7 +429,7 @@ impl Steering {
             let is_stuck = lags && ledger.id.team.is_fork() && !moving.steps_back && now - moving.began > LATE;
             // A member that has turned slow during the handover may never end it.
             let is_slow = |worker: &Identity| {
-                self.roster.process(worker).is_some_and(|known| known.speed.is_slow()) && !wanted().contains(worker)
+                self.roster.process(worker).is_some_and(|known| known.verdict.is_slow()) && !wanted().contains(worker)
             };
             let waits_for_slow_member = moving.preloaded.is_some_and(|since| now - since > LATE)
                 && !moving.target.sheds_slow_worker()
@@ -476,12 +448,6 @@ impl Steering {
         };
         if self.moving.take_if(is_off).is_some() {
             self.keep_preloads_of_joiners(now, ledger);
-        }
-        let can_wait =
-            |moving: &mut Move| moving.last_epoch.is_none() && !moving.steps_back && moving.target.can_wait();
-        if self.turn == Turn::GiveWay && self.moving.take_if(can_wait).is_some() {
-            tracing::info!(team = %ledger.id, "putting a move off for a recovery");
-            self.choose_preloads(ledger);
         }
         let is_save_refused = self.is_save_refused(ledger);
         match &mut self.moving {
@@ -523,8 +489,10 @@ impl Steering {
             if may_pause
                 && self.catch_up.is_none()
                 && !wanted.is_empty()
-                && let Some(relief) = self.skew.review(now, &self.roster, ledger.members)
+                && let Some(Relieving { relief, reason, .. }) =
+                    self.relief.take().filter(|relief| relief.generation == ledger.members.generation)
             {
+                self.relief_begun = Some(reason);
                 self.begin_move(now, ledger, Target::relieving(ledger.members, relief), false);
             }
             return;
@@ -537,7 +505,7 @@ impl Steering {
         let steps_back = lags && (wanted.iter().any(is_new) || holds_leaver);
         // A slow member draws the catching up out, so it must not be waited for.
         let is_slow = |worker: &Identity| {
-            !wanted.contains(worker) && self.roster.process(worker).is_some_and(|it| it.speed.is_slow())
+            !wanted.contains(worker) && self.roster.process(worker).is_some_and(|it| it.verdict.is_slow())
         };
         // Once the survivors of a failure have loaded, joiners may, as long as the survivors get nothing more to load.
         let only_joiners_load = ledger.settings().backpressure
@@ -550,12 +518,10 @@ impl Steering {
             Some(CatchUp { after_failure: true, .. }) => have_loaded() && (only_joiners_load || has_slow_member()),
             Some(_) => has_slow_member(),
         };
-        let must_go = |member: &Identity| !wanted.contains(member) && !self.roster.is_only_transferred(member);
-        let may_begin = may_begin && (self.turn == Turn::Go || ledger.members.workers.iter().any(must_go));
         if (may_begin || steps_back) && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| match known {
                 _ if known.progress.draining => Cause::Leave,
-                _ if self.roster.is_dealt(known) || known.speed.is_slow() => Cause::Slow,
+                _ if self.roster.is_dealt(known) || known.verdict.is_slow() => Cause::Slow,
                 _ => Cause::Team,
             };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
@@ -678,7 +644,6 @@ impl Steering {
         self.successors.restart(&mut self.roster, ledger);
         self.replay_cost.begin_generation(now);
         self.suspects.clear();
-        self.skew.note_placement(now);
         for worker in ledger.members.workers.iter().filter(|_| self.doctor.warden.is_wary()) {
             self.roster.order_member(worker, Order::Beware);
         }

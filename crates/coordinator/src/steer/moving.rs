@@ -21,26 +21,6 @@ const JOINER_STORE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Or for this long, while a member is waiting to go for another reason than a deal.
 const URGENT_STORE_WAIT_MAX: Duration = Duration::from_secs(1);
 
-/// What moves cost a cluster, by the size of its state.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum MoveCost {
-    #[default]
-    Low,
-    /// A load has just begun, so a move costs far less now than it soon will.
-    Rising,
-    High,
-}
-
-/// What a replica may do about a move that [can wait](Target::can_wait).
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Turn {
-    Go,
-    /// It begins none.
-    Wait,
-    /// It also calls off the one that it has begun.
-    GiveWay,
-}
-
 pub struct Move {
     pub target: Target,
     pub began: Instant,
@@ -106,7 +86,7 @@ impl Move {
         let is_doubtful = |worker: &&Identity| {
             roster
                 .process(worker)
-                .is_some_and(|known| known.progress.draining || known.speed.is_slow() || known.is_unfit())
+                .is_some_and(|known| known.progress.draining || known.verdict.is_slow() || known.is_unfit())
         };
         let mut doubtful = self.target.workers().iter().filter(is_doubtful);
         self.last_epoch.is_none()

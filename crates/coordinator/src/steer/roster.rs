@@ -9,8 +9,9 @@ use freshet_protocol::{Name, Peer};
 use tokio::time::Instant;
 
 use super::fitness::Defect;
-use super::slow::{PoolNorm, Speed};
+use super::slow::{PoolNorm, Verdict};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
+use crate::measure::{Pace, Runner};
 
 /// A worker that failed again is kept out for this long, doubled each further time, so that flapping costs little.
 const BAN_MIN: Duration = Duration::from_secs(2);
@@ -49,13 +50,20 @@ pub struct Known {
     /// The incarnation and the last report of the process that had this name before.
     predecessor: Option<(u64, Progress)>,
     pub vitals: Vitals,
-    pub speed: Speed,
+    pub verdict: Verdict,
+    pub pace: Pace,
+    /// As [`crate::measure::relative_speeds`] has it.
+    pub speed: f64,
+    /// When its last heartbeat came.
+    beat: Instant,
     /// As the last review of the whole cluster has found.
     pub defect: Option<Defect>,
     /// The [place](freshet_placement::take_places) that the last move meant for it, and whose vnodes it may have loaded.
     pub place: Option<Name>,
     /// The share of the last second or two that it spent computing.
     pub busy: f32,
+    /// How many of its threads did, on average.
+    pub busy_threads: f64,
     /// The memory that its process holds for other teams.
     pub other_seats_bytes: u64,
     reachability: Reachability,
@@ -76,9 +84,9 @@ impl Known {
     /// Whether it is time to dial it and time its answer. One that has not come by the next counts as coming then.
     fn begin_timed_knock(&mut self, now: Instant) -> bool {
         if let Some((sent, true)) = self.timed_knock.take_if(|(sent, _)| now - *sent >= KNOCK_INTERVAL) {
-            self.speed.note_knock(now - sent);
+            self.verdict.note_knock(now - sent);
         }
-        let is_due = self.speed.wants_knocks && self.timed_knock.is_none();
+        let is_due = self.verdict.wants_knocks && self.timed_knock.is_none();
         if is_due {
             self.timed_knock = Some((now, true));
         }
@@ -94,9 +102,13 @@ impl Known {
         super::machines(std::slice::from_ref(&self.identity))[0]
     }
 
+    pub fn runner(&self) -> Runner<'_> {
+        Runner { machine: self.machine(), pace: self.pace, is_relieved: self.verdict.is_slow() }
+    }
+
     /// Whether it is running, and its team would rather do without it.
     pub fn is_kept_out(&self, now: Instant) -> bool {
-        self.peer.is_some() && (self.is_banned(now) || self.speed.is_slow() || self.is_unfit())
+        self.peer.is_some() && (self.is_banned(now) || self.verdict.is_slow() || self.is_unfit())
     }
 
     pub fn is_reachable(&self) -> bool {
@@ -130,7 +142,7 @@ impl Known {
     }
 }
 
-/// What the [dealer](super::Dealer) of a pool with several teams has decided, as one of them needs to know it.
+/// What the [planner](crate::planner) has decided, as one team needs to know it.
 #[derive(Default)]
 pub struct Deal {
     /// The workers that are meant for other teams.
@@ -144,7 +156,7 @@ pub struct Deal {
     pub sharers: Sharers,
 }
 
-/// The other teams that need the memory of a team's workers. It has some only while every worker serves all teams of the pool.
+/// The other teams that need the memory of a team's workers. It has some only while those serve several teams.
 #[derive(Clone, Copy, Default)]
 pub struct Sharers {
     /// The memory that their state takes at the least.
@@ -155,8 +167,6 @@ pub struct Sharers {
 
 pub struct Roster {
     pub deal: Deal,
-    /// For a twin with one member, which has no peer of its own to be compared with.
-    pub yardstick: Option<super::slow::Yardstick>,
     /// What is usual in the whole pool, if that has other teams.
     pub pool_norm: Option<PoolNorm>,
     pub failure_timeout: Duration,
@@ -172,7 +182,6 @@ impl Roster {
     pub fn new(failure_timeout: Duration, now: Instant) -> Roster {
         Roster {
             deal: Deal::default(),
-            yardstick: None,
             pool_norm: None,
             failure_timeout,
             workers: BTreeMap::new(),
@@ -264,6 +273,7 @@ impl Roster {
             unanswered: None,
             defect: None,
             busy: 0.0,
+            busy_threads: 0.0,
             place: None,
             other_seats_bytes: 0,
             predecessor: before.as_ref().filter(|_| !same).map(|it| (it.identity.incarnation, it.progress.clone())),
@@ -277,7 +287,10 @@ impl Roster {
             },
             timed_knock: None,
             failures: before.as_ref().and_then(|known| known.failures),
-            speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),
+            verdict: before.as_ref().filter(|_| same).map(|known| known.verdict).unwrap_or_default(),
+            pace: Pace::default(),
+            speed: 1.0,
+            beat: now,
             charged_bytes: progress.loaded_bytes,
             progress,
             identity,
@@ -308,7 +321,7 @@ impl Roster {
         let Some(known) = self.workers.values_mut().find(|it| it.identity.incarnation == incarnation) else { return };
         if let Some((sent, is_awaited @ true)) = &mut known.timed_knock {
             *is_awaited = false;
-            known.speed.note_knock(now - *sent);
+            known.verdict.note_knock(now - *sent);
         }
         if !known.is_reachable() {
             (known.reachability, self.changed) = (Reachability::Reached, now);
@@ -328,15 +341,18 @@ impl Roster {
 
     /// Whether the sender is known.
     pub fn heartbeat(&mut self, now: Instant, peer: &Peer, vitals: Vitals) -> bool {
-        let age = now - self.made;
+        let (age, gap_max) = (now - self.made, self.failure_timeout);
         let Some(known) = self.heard_from(now, peer) else { return false };
         if let Some(Echo { stamp, age_ms }) = vitals.echo {
-            known.speed.note_round_trip(age.saturating_sub(Duration::from_millis(stamp.saturating_add(age_ms))));
+            known.verdict.note_round_trip(age.saturating_sub(Duration::from_millis(stamp.saturating_add(age_ms))));
         }
         if vitals.echo.map(|echo| echo.stamp) != known.vitals.echo.map(|echo| echo.stamp) {
             known.unanswered = None;
         }
+        known.pace.note(&vitals, (now - std::mem::replace(&mut known.beat, now)).min(gap_max));
         known.busy += (vitals.pace.busy - known.busy) * BUSY_SMOOTHING;
+        let busy_threads = f64::from(vitals.pace.busy_threads.min(known.identity.threads.into()));
+        known.busy_threads += (busy_threads - known.busy_threads) * f64::from(BUSY_SMOOTHING);
         known.vitals = vitals;
         true
     }
@@ -395,7 +411,7 @@ impl Roster {
 
     /// Whether a member is meant for another team, and could otherwise stay.
     pub fn is_only_transferred(&self, member: &Identity) -> bool {
-        self.process(member).is_some_and(|it| !self.is_dealt(it) && !it.progress.draining && !it.speed.is_slow())
+        self.process(member).is_some_and(|it| !self.is_dealt(it) && !it.progress.draining && !it.verdict.is_slow())
     }
 
     /// Whether it may be made a member now.
@@ -410,8 +426,8 @@ impl Roster {
     /// The workers that should be the members. Slow ones are better than none.
     pub fn wanted(&self, now: Instant) -> Vec<Identity> {
         let willing = || self.iter().filter(|known| self.is_eligible(now, known) && !known.progress.draining);
-        let any_fast = willing().any(|known| !known.speed.is_slow());
-        willing().filter(|known| !any_fast || !known.speed.is_slow()).map(|known| known.identity.clone()).collect()
+        let any_fast = willing().any(|known| !known.verdict.is_slow());
+        willing().filter(|known| !any_fast || !known.verdict.is_slow()).map(|known| known.identity.clone()).collect()
     }
 
     /// Lets the draining workers go that hold nothing, or all of them if there is nobody to hand over to.

@@ -1,9 +1,10 @@
-//! Tells a slow worker from a busy one, and from noise.
+//! Finds the *stragglers*: the workers that hold their team up whatever they own.
 //!
-//! Every epoch waits for every member at every stage, so a worker that stutters delays them all however little it owns.
-//! A slow worker therefore loses all its weight, and with it its place among the relays. It is judged by how long a
-//! fixed amount of work takes it, by how much of the time it runs at all, and by its round trip, against its peers. None
-//! depends on what it owns, so a hot vnode does not count against it, and it can be seen to recover while it owns nothing.
+//! Every epoch waits for every member at every stage. So a worker that is mostly stopped, is hard to reach, or has a failing
+//! disk loses all its vnodes, and with them its place among the relays. So does one that computes at a crawl, since each
+//! member pays for each epoch. A worker that is merely slower than others stays, and the planner gives it a smaller share.
+//!
+//! No sign depends on what a worker owns, so a hot vnode does not count against it, and it is seen to recover while it owns nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tokio::time::Instant;
 
 use super::{Known, Roster};
 
-/// This many times slower than its peers is slow. Processors differ by up to two.
+/// This many times as bad as its peers is slow.
 const SLOW: f32 = 2.6;
 /// And under this is well again.
 const WELL: f32 = 1.6;
@@ -23,12 +24,12 @@ const SLOW_FOR: Duration = Duration::from_secs(3);
 const HARMLESSLY_SLOW_FOR: Duration = Duration::from_secs(7);
 /// Against that, time in which it is well counts this many times as much as time in which it is neither slow nor well.
 const WELL_WEIGHT: u32 = 3;
-/// By that rule, one that is stopped for half of the time is slow already. No difference of processors explains that.
-const STUTTERING: f32 = 2.0;
+/// A worker is slow below the first [speed](Known::speed), and well again above the second.
+const SPEED_MIN: f64 = 0.25;
+const SPEED_WELL: f64 = 0.4;
 /// One that is stopped for all but one part in so many of the time needs only this long, once an epoch has waited for
-/// [`HELD_UP`]. Its computing must be slower by far more: on a crowded machine any thread gets a fifth for a second.
-const CRAWLING: f32 = 3.0;
-const STUCK: f32 = 12.0;
+/// [`HELD_UP`]. So does one that computes below [`SPEED_MIN`], which is an average already.
+const CRAWLING: f32 = 4.0;
 const CRAWLING_FOR: Duration = Duration::from_millis(800);
 const HELD_UP: Duration = Duration::from_millis(500);
 /// A long round trip needs only this long, once an epoch has waited for [`STALLED`] while no worker is busy.
@@ -55,8 +56,6 @@ const LONG_KNOCK: Duration = Duration::from_millis(300);
 const LONG_KNOCKS_MAX: u32 = 3;
 /// A worker that exchanges more than this may fill its links itself, so their round trips say nothing.
 const LIGHT_TRAFFIC_BYTES_PER_SECOND: u64 = 10 << 20;
-/// If most workers compute slowly, they are relieved only if the others alone would be this many times faster than all together.
-const GAIN_MIN: f32 = 1.2;
 /// A disk that has not answered a read for this long has hung.
 const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Reads of the disk count as this much longer than they are, so that a cold page cache over a good disk does not stand out.
@@ -74,7 +73,7 @@ struct Doubt {
 }
 
 #[derive(Clone, Copy, Default)]
-pub struct Speed {
+pub struct Verdict {
     slow: bool,
     /// Since when every report has contradicted `slow`.
     contradicted: Option<Instant>,
@@ -94,7 +93,7 @@ pub struct Speed {
     long_knocks: u32,
 }
 
-impl Speed {
+impl Verdict {
     pub fn is_slow(&self) -> bool {
         self.slow
     }
@@ -142,17 +141,11 @@ impl Speed {
     }
 }
 
-/// How fast a worker of another replica is.
-#[derive(Clone, Copy)]
-pub struct Yardstick {
-    effort: f32,
-    stretch: f32,
-}
-
-/// The round trip and the disk's latency that are usual in a pool. A whole team may be on one machine that is far from those.
+/// The round trip, the stops and the disk's latency that are usual in a pool. A whole team may be on one machine that is far from those.
 #[derive(Clone, Copy)]
 pub struct PoolNorm {
     distance: f32,
+    stretch: f32,
     disk_latency: Option<f32>,
 }
 
@@ -160,6 +153,7 @@ impl PoolNorm {
     pub fn of(members: &[&Known]) -> Option<PoolNorm> {
         Some(PoolNorm {
             distance: median(members.iter().map(|known| distance(known)).collect())?,
+            stretch: median(members.iter().map(|known| stretch(known)).collect())?,
             disk_latency: median(members.iter().filter_map(|known| disk_latency(known)).collect()),
         })
     }
@@ -171,10 +165,6 @@ fn usual_in_team(own: f32, of_pool: Option<f32>) -> f32 {
 }
 
 impl Known {
-    pub fn yardstick(&self) -> Option<Yardstick> {
-        Some(Yardstick { effort: self.vitals.pace.effort, stretch: stretch(self) }).filter(|it| it.effort > 0.0)
-    }
-
     pub fn has_hung_disk(&self) -> bool {
         Duration::from_millis(self.vitals.disk_wait_ms.into()) > DISK_WAIT_MAX
     }
@@ -201,7 +191,7 @@ fn disk_latency(known: &Known) -> Option<f32> {
 }
 
 fn distance(known: &Known) -> f32 {
-    (known.speed.round_trip + ROUND_TRIP_SLACK).as_secs_f32()
+    (known.verdict.round_trip + ROUND_TRIP_SLACK).as_secs_f32()
 }
 
 /// The better of the two middle values, so that of two workers one can be slow.
@@ -220,21 +210,11 @@ fn tightness(known: &Known) -> f32 {
     known.vitals.cpu_quota.map_or(0.0, |quota| quota.cores.recip())
 }
 
-/// The least effort of the workers that the faster ones would do better without, since an epoch goes at the slowest pace.
-fn hindering_effort(mut efforts: Vec<f32>) -> Option<f32> {
-    efforts.sort_by(f32::total_cmp);
-    let is_gap = |&fast: &usize| {
-        let gap_min = SLOW.max(GAIN_MIN * efforts.len() as f32 / fast as f32);
-        efforts[fast] > efforts[fast - 1] * gap_min
-    };
-    (1..efforts.len()).rev().find(is_gap).map(|fast| efforts[fast])
-}
-
 /// The incarnation of the worker that is at an end of the most slow links, unless most workers would still have one.
 /// Only the links between workers that answer the leader promptly count.
 fn worst_linked(workers: &[&Known]) -> Option<u64> {
     let is_clear = |known: &&&Known| {
-        known.speed.long_knocks == 0 && known.vitals.exchange_bytes_per_second < LIGHT_TRAFFIC_BYTES_PER_SECOND
+        known.verdict.long_knocks == 0 && known.vitals.exchange_bytes_per_second < LIGHT_TRAFFIC_BYTES_PER_SECOND
     };
     let clear: BTreeMap<u64, &Known> =
         workers.iter().filter(is_clear).map(|it| (it.identity.incarnation, *it)).collect();
@@ -244,7 +224,7 @@ fn worst_linked(workers: &[&Known]) -> Option<u64> {
     links.iter().flatten().for_each(|end| *counts.entry(*end).or_default() += 1);
     // The choice must stay the same until that worker is out, and each time that it comes back.
     let (worst, _) =
-        counts.into_iter().max_by_key(|(end, count)| (clear[end].speed.slow, *count, clear[end].speed.spells))?;
+        counts.into_iter().max_by_key(|(end, count)| (clear[end].verdict.slow, *count, clear[end].verdict.spells))?;
     let left: BTreeSet<_> = links.iter().filter(|link| !link.contains(&worst)).flatten().collect();
     (2 * left.len() <= workers.len()).then_some(worst)
 }
@@ -256,24 +236,20 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
             .iter()
             .filter(|known| roster.is_alive(now, known) && roster.is_dealt(known) && known.vitals.pace.effort > 0.0)
     };
-    // A worker that has been relieved has only short jobs, which are never preempted, so it seems faster than it would be.
-    let efforts = || reporting().filter(|known| !known.speed.slow).map(|known| known.vitals.pace.effort).collect();
     if reporting().next().is_none() {
         return;
     }
-    let usual_effort = roster.yardstick.map(|it| it.effort).or(median(efforts())).unwrap_or(f32::INFINITY);
     let usual_stretch =
-        roster.yardstick.map(|it| it.stretch).or(median(reporting().map(stretch).collect())).unwrap_or(1.0);
+        roster.pool_norm.map(|norm| norm.stretch).or(median(reporting().map(stretch).collect())).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
     let usual_distance = usual_in_team(usual_distance, roster.pool_norm.map(|norm| norm.distance));
     let usual_latency = median(reporting().filter_map(disk_latency).collect())
         .map(|own| usual_in_team(own, roster.pool_norm.and_then(|norm| norm.disk_latency)));
-    let knocks = reporting().filter_map(|known| Some(known.speed.knock?.0.as_secs_f32()));
+    let knocks = reporting().filter_map(|known| Some(known.verdict.knock?.0.as_secs_f32()));
     let usual_knock = median(knocks.collect()).unwrap_or(0.0);
     // Most workers may be slow. If a quarter are punctual, those alone still do better than all together.
     let has_punctual = quantile(reporting().map(stretch).collect(), 4).is_some_and(|stretch| stretch < PUNCTUAL);
     let usual_tightness = quantile(reporting().map(tightness).collect(), 4).unwrap_or(0.0);
-    let hindering_effort = (backlog_age > HELD_UP).then(|| hindering_effort(efforts())).flatten();
     let is_idle = reporting().all(|known| known.vitals.pace.busy <= BUSY);
     let is_stalled = backlog_age > STALLED && is_idle;
     let is_waiting = backlog_age > KNOCK_AFTER && is_idle;
@@ -286,40 +262,42 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
             known.vitals.cpu_quota.is_some_and(|quota| quota.is_used_up) && tightness(known) <= SLOW * usual_tightness;
         let unless_overworked = |ratio: f32| if is_overworked { 1.0 } else { ratio };
         let is_busy = pace.busy > BUSY && !is_overworked;
-        let effort = if is_busy { pace.effort / usual_effort } else { 1.0 };
+        let crawls = is_busy && known.speed < SPEED_MIN;
+        // The average takes seconds to get that low, so a run of such reports counts too.
+        let seems_to_crawl = is_busy && known.speed < SPEED_MIN * known.pace.excess(pace.effort);
         let latencies = disk_latency(known).zip(usual_latency).filter(|_| known.vitals.disk_wait_share > BUSY);
         let disk = latencies.map_or(1.0, |(own, usual)| own / usual);
         let remoteness = unless_overworked(distance(known) / usual_distance);
         let stutter = unless_overworked(stretch(known) / usual_stretch);
-        let slowness = effort.max(stutter).max(remoteness).max(disk);
+        let slowness = stutter.max(remoteness).max(disk);
         let is_throttled = known.vitals.stopped > 1.0 - SLOW.recip();
         let has_bad_disk = known.disk_problem().is_some();
-        let is_outrun = has_punctual && unless_overworked(stretch(known)) > CRAWLING
-            || is_busy && hindering_effort.is_some_and(|least| pace.effort >= least);
+        let is_outrun = has_punctual && unless_overworked(stretch(known)) > CRAWLING;
         let has_bad_link = worst_linked == Some(known.identity.incarnation);
-        let speed = &mut known.speed;
-        let is_unfit = speed.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link;
-        let distant_for = speed.note_distance(now, remoteness > SLOW);
+        let (is_fast_enough, verdict) = (known.speed > SPEED_WELL, &mut known.verdict);
+        let is_unfit = verdict.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link;
+        let distant_for = verdict.note_distance(now, remoteness > SLOW);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
-        let seems_slow = effort.max(stutter).max(disk) > SLOW || is_outrun;
-        let seems_well = slowness < WELL && !is_outrun;
-        let slow_for = speed.judge_reports(now, seems_slow || stutter > STUTTERING, seems_well);
+        let seems_slow = stutter.max(disk) > SLOW || is_outrun || crawls || seems_to_crawl;
+        let seems_well = slowness < WELL && !is_outrun && is_fast_enough;
+        let slow_for = verdict.judge_reports(now, seems_slow, seems_well);
         let is_mostly_slow = slow_for >= SLOW_FOR && (any_backlog_age > HELD_UP || is_throttled && seems_slow)
             || slow_for >= HARMLESSLY_SLOW_FOR && seems_slow;
-        let (contradicts, patience) = match speed.slow {
-            true => (seems_well && !is_unfit, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+        let (contradicts, patience) = match verdict.slow {
+            true => (seems_well && !is_unfit, WELL_FOR * (1 << (verdict.spells - 1).min(DOUBLINGS_MAX))),
             false if is_distant || is_unfit || is_mostly_slow => (true, Duration::ZERO),
-            false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && effort > STUCK => {
+            false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && crawls => {
                 (true, CRAWLING_FOR)
             }
             false => (seems_slow, SLOW_FOR),
         };
         if !contradicts {
-            speed.contradicted = None;
-        } else if now - *speed.contradicted.get_or_insert(now) >= patience {
-            let spells = (speed.spells + u32::from(!speed.slow)).max(if has_bad_link { BAD_LINK_SPELLS } else { 0 });
-            *speed = Speed { slow: !speed.slow, contradicted: None, spells, ..*speed };
-            tracing::info!(worker = %known.identity.name, slow = speed.slow, slowness, "a worker's speed has changed");
+            verdict.contradicted = None;
+        } else if now - *verdict.contradicted.get_or_insert(now) >= patience {
+            let spells =
+                (verdict.spells + u32::from(!verdict.slow)).max(if has_bad_link { BAD_LINK_SPELLS } else { 0 });
+            *verdict = Verdict { slow: !verdict.slow, contradicted: None, spells, ..*verdict };
+            tracing::info!(worker = %known.identity.name, slow = verdict.slow, slowness, "a worker's speed has changed");
         }
     }
 }
@@ -333,6 +311,11 @@ mod tests {
     use super::*;
 
     const TICK: Duration = Duration::from_millis(100);
+
+    fn measure_speeds(roster: &mut Roster) {
+        let speeds = crate::measure::relative_speeds(&Vec::from_iter(roster.iter().map(Known::runner)));
+        roster.iter_mut().zip(speeds).for_each(|(known, speed)| known.speed = speed);
+    }
 
     struct Bench {
         now: Instant,
@@ -361,18 +344,22 @@ mod tests {
                 let Bench { now, roster } = self;
                 roster.due_for_knock(*now).iter().for_each(|worker| knocked[worker.incarnation as usize] = Some(*now));
                 for worker in 0..3 {
-                    let vitals =
-                        Vitals { pace: Pace { busy: 0.1, effort: 1.0 }, frozen: frozen[worker], ..Vitals::default() };
+                    let vitals = Vitals {
+                        pace: Pace { busy: 0.1, effort: 1.0, ..Pace::default() },
+                        frozen: frozen[worker],
+                        ..Vitals::default()
+                    };
                     roster.heartbeat(*now, &Peer::Accepted(worker as u64), vitals);
                     if knocked[worker].take_if(|at| *now - *at >= Duration::from_millis(knocks_ms[worker])).is_some() {
                         roster.note_reached(*now, worker as u64);
                     }
                 }
-                let is_held_up = roster.iter().all(|known| !known.speed.is_slow());
+                let is_held_up = roster.iter().all(|known| !known.verdict.is_slow());
                 let backlog_age = if is_held_up { STALLED } else { Duration::ZERO };
+                measure_speeds(roster);
                 review(*now, roster, backlog_age, backlog_age);
             }
-            self.roster.iter().map(|known| known.speed.is_slow()).collect()
+            self.roster.iter().map(|known| known.verdict.is_slow()).collect()
         }
     }
 
@@ -382,13 +369,14 @@ mod tests {
         fn ever_slow(&mut self, report: impl Fn(usize, &[bool]) -> Vitals) -> Vec<bool> {
             for _ in 0..600 {
                 self.now += TICK;
-                let slow: Vec<bool> = self.roster.iter().map(|known| known.speed.is_slow()).collect();
+                let slow: Vec<bool> = self.roster.iter().map(|known| known.verdict.is_slow()).collect();
                 for worker in 0..3 {
                     self.roster.heartbeat(self.now, &Peer::Accepted(worker as u64), report(worker, &slow));
                 }
+                measure_speeds(&mut self.roster);
                 review(self.now, &mut self.roster, STALLED, STALLED);
             }
-            self.roster.iter().map(|known| known.speed.was_ever_slow()).collect()
+            self.roster.iter().map(|known| known.verdict.was_ever_slow()).collect()
         }
     }
 
@@ -400,7 +388,7 @@ mod tests {
                 let is_used_up = quotas[worker].is_some() && slow.iter().position(|slow| !slow) == Some(worker);
                 let (busy, effort, frozen) = if is_used_up { (1.0, 5.0, 0.8) } else { (0.2, 1.0, 0.0) };
                 let cpu_quota = quotas[worker].map(|cores| CpuQuota { cores, is_used_up });
-                Vitals { pace: Pace { busy, effort }, frozen, cpu_quota, ..Vitals::default() }
+                Vitals { pace: Pace { busy, effort, ..Pace::default() }, frozen, cpu_quota, ..Vitals::default() }
             })
         };
         assert_eq!(ever_slow([Some(0.2); 3]), [false; 3]);
@@ -409,9 +397,9 @@ mod tests {
     }
 
     #[test]
-    fn most_workers_are_relieved_if_the_rest_do_better_without_them() {
+    fn most_workers_are_relieved_if_they_crawl_and_none_that_is_merely_slower() {
         let ever_slow = |efforts: [f32; 3]| {
-            let pace = |effort| Pace { busy: effort / efforts[0], effort };
+            let pace = |effort| Pace { busy: effort / efforts[0], effort, ..Pace::default() };
             Bench::new().ever_slow(|worker, _| Vitals { pace: pace(efforts[worker]), ..Vitals::default() })
         };
         assert_eq!(ever_slow([5.0, 5.0, 1.0]), [true, true, false]);
@@ -421,8 +409,11 @@ mod tests {
     #[test]
     fn one_end_of_a_slow_link_is_relieved_unless_all_links_are_slow_or_full() {
         let ever_slow = |links: [&[u64]; 3], exchange_bytes_per_second| {
-            let usual =
-                Vitals { pace: Pace { busy: 0.1, effort: 1.0 }, exchange_bytes_per_second, ..Vitals::default() };
+            let usual = Vitals {
+                pace: Pace { busy: 0.1, effort: 1.0, ..Pace::default() },
+                exchange_bytes_per_second,
+                ..Vitals::default()
+            };
             Bench::new().ever_slow(|worker, _| Vitals { slow_links: links[worker].into(), ..usual.clone() })
         };
         assert_eq!(ever_slow([&[1], &[0], &[]], 0), [false, true, false]);
@@ -435,8 +426,8 @@ mod tests {
     fn a_relieved_worker_that_idles_on_a_crowded_machine_makes_no_other_seem_slow() {
         let ever_slow = Bench::new().ever_slow(|worker, slow| {
             let pace = match worker {
-                2 if slow[0] && slow[1] => Pace { busy: 0.9, effort: 5.0 },
-                _ => Pace { busy: 0.1, effort: 1.0 },
+                2 if slow[0] && slow[1] => Pace { busy: 0.9, effort: 5.0, ..Pace::default() },
+                _ => Pace { busy: 0.1, effort: 1.0, ..Pace::default() },
             };
             Vitals { pace, frozen: if worker < 2 { 0.8 } else { 0.0 }, ..Vitals::default() }
         });
@@ -449,12 +440,14 @@ mod tests {
         for _ in 0..10 {
             now += TICK;
             for (worker, frozen) in (0..).zip([0.8, 0.0, 0.0]) {
-                let vitals = Vitals { pace: Pace { busy: 0.5, effort: 1.0 }, frozen, ..Vitals::default() };
+                let vitals =
+                    Vitals { pace: Pace { busy: 0.5, effort: 1.0, ..Pace::default() }, frozen, ..Vitals::default() };
                 roster.heartbeat(now, &Peer::Accepted(worker), vitals);
             }
+            measure_speeds(&mut roster);
             review(now, &mut roster, Duration::ZERO, STALLED);
         }
-        assert!(roster.iter().map(|known| known.speed.is_slow()).eq([true, false, false]));
+        assert!(roster.iter().map(|known| known.verdict.is_slow()).eq([true, false, false]));
     }
 
     /// After how long the first worker is found slow, if its reports of effort and of stopped time go round in these cycles.
@@ -464,27 +457,29 @@ mod tests {
             let (now, report) = (start + TICK * tick, tick as usize / 2);
             let first = (efforts[report % efforts.len()], frozen[report % frozen.len()]);
             for (worker, (effort, frozen)) in (0..).zip([first, (1.0, 0.0), (1.0, 0.0)]) {
-                let vitals = Vitals { pace: Pace { busy: 0.9, effort }, frozen, ..Vitals::default() };
+                let vitals =
+                    Vitals { pace: Pace { busy: 0.9, effort, ..Pace::default() }, frozen, ..Vitals::default() };
                 roster.heartbeat(now, &Peer::Accepted(worker), vitals);
             }
+            measure_speeds(&mut roster);
             review(now, &mut roster, backlog_age, backlog_age);
-            roster.iter().any(|known| known.speed.is_slow()).then_some(now - start)
+            roster.iter().any(|known| known.verdict.is_slow()).then_some(now - start)
         })
     }
 
     #[test]
     fn slow_worker_is_relieved_late_no_more_for_a_report_that_is_less_bad() {
         let is_soon_found = |efforts, frozen| found_after(efforts, frozen, STALLED).is_some_and(|it| it <= SLOW_FOR);
-        assert!(is_soon_found(&[3.3, 2.9, 2.2, 3.7, 1.8, 3.1, 3.4, 1.4, 2.8], &[0.0]));
-        assert!(is_soon_found(&[2.2], &[0.58, 0.6, 0.45]));
+        assert!(is_soon_found(&[5.3, 4.9, 3.2, 5.7, 2.8, 5.1, 5.4, 2.4, 4.8], &[0.0]));
+        assert!(is_soon_found(&[2.2], &[0.68, 0.7, 0.45]));
     }
 
     #[test]
     fn a_worker_that_is_unlucky_or_has_a_lesser_processor_or_holds_nobody_up_is_kept() {
-        assert_eq!(found_after(&[7.0, 5.0, 3.0, 9.0, 1.2, 1.0], &[0.0], STALLED), None);
+        assert_eq!(found_after(&[1.2, 1.0, 1.0, 1.0, 3.0, 7.0, 5.0, 9.0], &[0.0], STALLED), None);
         assert_eq!(found_after(&[1.0], &[0.9, 0.7, 0.1], STALLED), None);
         assert_eq!(found_after(&[2.9, 2.0, 1.8, 2.2], &[0.0, 0.2], STALLED), None);
-        assert_eq!(found_after(&[2.2], &[0.58], Duration::ZERO), None);
+        assert_eq!(found_after(&[2.2], &[0.55], STALLED), None);
     }
 
     #[test]
@@ -499,21 +494,30 @@ mod tests {
         let times = (0..).map(|tick| start + TICK * tick).take_while(|now| *now <= start + SLOW_FOR + TICK);
         for (now, share) in times.zip([0.8, 0.75, 0.8, 0.5, 0.8, 0.7, 0.8].into_iter().cycle()) {
             for (worker, stopped) in (0..).zip([share, 0.0, 0.0]) {
-                let vitals =
-                    Vitals { pace: Pace { busy: 0.1, effort: 1.0 }, frozen: stopped, stopped, ..Vitals::default() };
+                let vitals = Vitals {
+                    pace: Pace { busy: 0.1, effort: 1.0, ..Pace::default() },
+                    frozen: stopped,
+                    stopped,
+                    ..Vitals::default()
+                };
                 roster.heartbeat(now, &Peer::Accepted(worker), vitals);
             }
+            measure_speeds(&mut roster);
             review(now, &mut roster, Duration::ZERO, Duration::ZERO);
         }
-        assert!(roster.iter().map(|known| known.speed.is_slow()).eq([true, false, false]));
+        assert!(roster.iter().map(|known| known.verdict.is_slow()).eq([true, false, false]));
     }
 
     #[test]
     fn a_whole_team_whose_disks_are_far_slower_than_its_pools_is_relieved() {
         let ever_slow = |micros| {
             let mut bench = Bench::new();
-            bench.roster.pool_norm = Some(PoolNorm { distance: 0.04, disk_latency: Some(400.0) });
-            let usual = Vitals { pace: Pace { busy: 0.5, effort: 1.0 }, disk_wait_share: 0.9, ..Vitals::default() };
+            bench.roster.pool_norm = Some(PoolNorm { distance: 0.04, stretch: 1.0, disk_latency: Some(400.0) });
+            let usual = Vitals {
+                pace: Pace { busy: 0.5, effort: 1.0, ..Pace::default() },
+                disk_wait_share: 0.9,
+                ..Vitals::default()
+            };
             bench.ever_slow(|_, _| Vitals { disk_read_micros: Some(micros), ..usual.clone() })
         };
         assert_eq!([2000, 20_000].map(ever_slow), [[false; 3], [true; 3]]);

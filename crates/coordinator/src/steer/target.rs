@@ -15,6 +15,8 @@ use crate::log::{Checkpoint, Members};
 
 /// A share that passes its limit by no more than this is left as it is.
 const ROUNDING_VNODES: f64 = 3.0;
+/// A newcomer gets less than a full share only below this speed. That of an idle worker is not known closely.
+const SLOWER: f64 = 0.6;
 
 pub struct Target {
     workers: Vec<Identity>,
@@ -57,8 +59,8 @@ fn limit_shares(workers: &mut [(f64, f64)]) {
 }
 
 /// The workers that stay keep the ratios of their weights, so that vnodes move only to those that come and from those
-/// that go. Whatever moves for skew have made of those weights, a newcomer gets an even share, and no successor gets much more.
-fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
+/// that go. Whatever moves for skew have made of those weights, a newcomer gets an even share for its speed, and no successor gets much more.
+fn candidates(before: &Members, workers: &[Identity], roster: &Roster) -> Vec<Candidate> {
     let weights: BTreeMap<_, _> = before.workers.iter().map(|it| (&it.name, it.threads)).zip(&before.weights).collect();
     let old_weight = |it: &Identity| weights.get(&(&it.name, it.threads)).map(|weight| f64::from(**weight));
     let initial = |it: &Identity| f64::from(initial_weight(it));
@@ -71,8 +73,9 @@ fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
     // Small weights are too coarse. Only a whole factor keeps their ratios exactly.
     let factor = mean.recip().floor().max(1.0);
     let mut staying = staying.into_iter().map(|(weight, _)| weight);
+    let speed = |it: &Identity| roster.process(it).map(|known| known.speed).filter(|it| *it < SLOWER).unwrap_or(1.0);
     let candidate = |it: &Identity| {
-        let weight = old_weight(it).and_then(|_| staying.next()).unwrap_or(initial(it) * mean);
+        let weight = old_weight(it).and_then(|_| staying.next()).unwrap_or(initial(it) * mean * speed(it));
         Candidate { name: it.name.clone(), weight: (weight * factor).round() as u32 }
     };
     let mut candidates: Vec<Candidate> = workers.iter().map(candidate).collect();
@@ -87,9 +90,10 @@ fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
     candidates
 }
 
-/// The hosts of their addresses.
+/// The hosts of their addresses. That of a seat has a path after the port.
 pub fn machines(workers: &[Identity]) -> Vec<&str> {
-    workers.iter().map(|it| it.address.rsplit_once(':').map_or(&*it.address, |(host, _)| host)).collect()
+    let listeners = workers.iter().map(|it| it.address.split_once('/').map_or(&*it.address, |(listener, _)| listener));
+    listeners.map(|it| it.rsplit_once(':').map_or(it, |(host, _)| host)).collect()
 }
 
 /// Keeps as many workers as possible at their ranks, since a worker's rank decides whom it has connections to.
@@ -130,7 +134,7 @@ impl Target {
         let new_names = Vec::from_iter(workers.iter().map(|worker| worker.name.clone()));
         reserve_places(&mut old_places, &names, &new_names, roster);
         let places = take_places(&old_places, &new_names);
-        let mut candidates = candidates(before, &workers);
+        let mut candidates = candidates(before, &workers, roster);
         for (candidate, (_, place)) in candidates.iter_mut().zip(&places) {
             candidate.name = place.clone();
         }
@@ -142,7 +146,7 @@ impl Target {
         let gone = gone.map(|worker| (roster.process(worker).map_or(Cause::Crash, &departure), worker.name.clone()));
         let names: BTreeSet<Name> = names.into_iter().collect();
         let new = workers.iter().filter(|worker| !names.contains(&worker.name)).map(|worker| {
-            let recovered = roster.process(worker).is_some_and(|known| known.speed.was_ever_slow());
+            let recovered = roster.process(worker).is_some_and(|known| known.verdict.was_ever_slow());
             let cause = if roster.deal.transferred.contains(&worker.name) { Cause::Team } else { Cause::Join };
             (if recovered { Cause::Recovered } else { cause }, worker.name.clone())
         });
@@ -151,7 +155,7 @@ impl Target {
     }
 
     /// The same members, with their load evened out. Their weights follow their numbers of vnodes.
-    pub fn relieving(before: &Members, Relief { owners, helped }: Relief) -> Target {
+    pub fn relieving(before: &Members, Relief { owners, helped, .. }: Relief) -> Target {
         let total: u64 = before.workers.iter().map(|worker| u64::from(initial_weight(worker))).sum();
         let vnode_weight = (total.min(u32::MAX.into()) / VNODES as u64) as u32;
         let mut weights = vec![0; before.workers.len()];
@@ -291,7 +295,7 @@ impl Target {
 mod tests {
     use std::time::Duration;
 
-    use freshet_placement::{Cost, relieve};
+    use freshet_placement::{Cost, Size, relieve};
     use freshet_protocol::team::Replica;
 
     use super::*;
@@ -312,7 +316,7 @@ mod tests {
     /// So many workers, of which the first has given up all the vnodes that it can.
     fn skewed(count: u64) -> Members {
         let mut now = members(target(&Members::default(), (0..count).map(worker).collect()));
-        let threads = vec![1; now.workers.len()];
+        let threads = vec![Size::of_threads(1); now.workers.len()];
         loop {
             let cost =
                 |owner: &freshet_protocol::Rank| Cost { time: if owner.0 == 0 { 50.0 } else { 1.0 }, state: 0.0 };

@@ -35,7 +35,11 @@ impl Bench {
             roster.note_reached(now, number);
             Arc::make_mut(&mut ledger.default_mut().members).workers.push(identity);
         }
-        let vitals = Vitals { pace: Pace { busy: 0.9, effort: 1.0 }, disk_read_micros: Some(5), ..Vitals::default() };
+        let vitals = Vitals {
+            pace: Pace { busy: 0.9, effort: 1.0, ..Pace::default() },
+            disk_read_micros: Some(5),
+            ..Vitals::default()
+        };
         Bench {
             now,
             roster,

@@ -15,7 +15,7 @@ const SLOW_EPOCHS_SHOWN = 3;
 export function clusterPage() {
   const [glance, map, causes, moves, stalls, paces] = [history(), vnodeMap(), h("div.columns"), h("div"), h("div"), h("div")];
   const crew = workers({ point: map.point });
-  const [division, doubles] = [h("div"), h("div")];
+  const [division, doubles, plan] = [h("div"), h("div"), h("div")];
 
   function draw() {
     [glance, map, crew].forEach((part) => part.draw());
@@ -28,10 +28,11 @@ export function clusterPage() {
     patch(division, !division.hidden && teams(cluster.status));
     doubles.hidden = division.hidden && cluster.status.teams.every((team) => team.twins.length === 0);
     patch(doubles, !doubles.hidden && twins(cluster.status));
+    patch(plan, plans(cluster.status));
     patch(moves, rebalances(cluster.status));
   }
 
-  const [left, right] = [h("div.stack", glance.element, paces, division, doubles, causes, stalls, crew.element), h("div.stack", map.element, moves)];
+  const [left, right] = [h("div.stack", glance.element, paces, division, doubles, causes, stalls, crew.element), h("div.stack", map.element, plan, moves)];
   return { element: h("div.split", left, right), draw };
 }
 
@@ -81,25 +82,36 @@ function pools({ pools, workers }) {
 }
 
 function teams({ teams }) {
-  const row = ({ name, reason, state, views, workers, load, lag_ms }) =>
+  const row = ({ name, reason, state, views, workers, load, strain, lag_ms }) =>
     h(
       "tr",
       h("td", name),
       h("td.prose", reason),
       h("td", h(`span.pill.${toneOf(state)}`, state)),
-      [grouped(views), grouped(workers), load.toFixed(1)].map((text) => h("td.number", text)),
+      [grouped(views), grouped(workers), load.toFixed(1), percent(strain)].map((text) => h("td.number", text)),
       h(lag_ms > LAG_MS_MAX ? "td.number.bad.toned" : "td.number", duration(lag_ms)),
     );
   const headings = h(
     "tr",
     ["name", "has", "state"].map((text) => h("th", text)),
-    ["views", "workers", "busy workers", "behind"].map((text) => h("th.number", text)),
+    ["views", "workers", "busy workers", "strain", "behind"].map((text) => h("th.number", text)),
   );
   const note = h("span.faint", "made by table or for a costly view, and given workers by load");
   return card("Teams", note, h("div.scroll", h("table", headings, teams.map(row))));
 }
 
-function twins({ pools, teams }) {
+function plans({ pools }) {
+  const describe = ({ name, plan, workers_needed }) => [
+    h("p", `The load of the pool ${name} needs ${grouped(workers_needed)} of its workers.`, plan.limit && ` The team ${plan.limit}.`),
+    ...plan.decisions
+      .slice(-LIST_ROWS)
+      .reverse()
+      .map(({ epoch, reason }) => h("p.faint", `At epoch ${grouped(epoch)}, ${reason}.`)),
+  ];
+  return card("Plan", h("span.faint", "what limits each pool, and why work moved"), pools.filter(({ plan }) => plan).flatMap(describe));
+}
+
+function twins({ teams }) {
   const row = ({ name, state, workers, load, lag_ms }) =>
     h(
       "tr",
@@ -114,7 +126,8 @@ function twins({ pools, teams }) {
     ["workers", "busy workers", "behind"].map((text) => h("th.number", text)),
   );
   const rows = teams.flatMap((team) => team.twins).map(row);
-  const reasons = pools.map(({ name, twins_reason }) => h("p", `In the pool ${name}, ${twins_reason}.`));
+  const byReason = Map.groupBy(teams.filter((team) => team.twins_reason), (team) => team.twins_reason);
+  const reasons = [...byReason].map(([reason, alike]) => h("p", `For ${alike.map((team) => team.name).join(", ")}, ${reason}.`));
   const note = h("span.faint", rows.length > 0 ? "each epoch comes from the twin that has it first" : "none just now");
   return card("Twins", note, reasons, rows.length > 0 && h("table", headings, rows));
 }

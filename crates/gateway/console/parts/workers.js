@@ -43,10 +43,10 @@ export function workers({ point, brief = false }) {
   }
 
   function row(worker) {
-    const { name, pool, teams, state, busy, vnodes, state_bytes, resident_bytes, disk_bytes, stored_bytes, usage } = worker;
+    const { name, pool, teams, state, busy, speed, vnodes, state_bytes, resident_bytes, disk_bytes, stored_bytes, usage } = worker;
     const [isUp, place] = [state !== "down", teams.join(", ") || pool];
     const known = lacksCoordinator(cluster.status) ? "unknown" : state;
-    const sizes = [String(vnodes), ...[state_bytes, resident_bytes, disk_bytes, stored_bytes, usage.memory_bytes].map(bytes)];
+    const sizes = [percent(speed), String(vnodes), ...[state_bytes, resident_bytes, disk_bytes, stored_bytes, usage.memory_bytes].map(bytes)];
     // Not on the whole row: a pointer that rests on a button would dim the map just when there is a move to watch.
     const pointing = { onpointerenter: () => point(name), onpointerleave: () => point(null) };
     return h(
@@ -69,7 +69,7 @@ export function workers({ point, brief = false }) {
     const headings = h(
       "tr",
       ["name", "state", "busy"].map((text) => h("th", text)),
-      !brief && ["vnodes", "state size", "in memory", "on disk", "in store", "process"].map((text) => h("th.number", text)),
+      !brief && ["speed", "vnodes", "state size", "in memory", "on disk", "in store", "process"].map((text) => h("th.number", text)),
       cluster.demo && h("th"),
     );
     patch(body, h("table", h("thead", headings), h("tbody", found.slice(0, FEW).map(row))));

@@ -1,6 +1,6 @@
 //! Placement by load, with costs that are known exactly.
 
-use freshet_placement::{Candidate, Cost, place, relieve};
+use freshet_placement::{Candidate, Cost, Size, place, relieve};
 use freshet_protocol::{Name, Rank, VNODES};
 
 fn even(workers: usize) -> Vec<Rank> {
@@ -9,7 +9,7 @@ fn even(workers: usize) -> Vec<Rank> {
 
 /// Moves until nothing more is worth moving. `cost` is given a vnode and its owner. Returns the number of moves.
 fn settle(owners: &mut Vec<Rank>, cost: impl Fn(usize, usize) -> Cost) -> usize {
-    let threads = vec![1; owners.iter().max().unwrap().index() + 1];
+    let threads = vec![Size::of_threads(1); owners.iter().max().unwrap().index() + 1];
     for moves in 0..10 {
         let costs: Vec<_> = owners.iter().enumerate().map(|(vnode, owner)| cost(vnode, owner.index())).collect();
         let Some(relief) = relieve(owners, &costs, &threads) else { return moves };
@@ -89,7 +89,7 @@ fn hot_vnode_flaps() {
             _ => 0.1,
         };
         let costs: Vec<_> = (0..VNODES).map(|vnode| Cost { time: cost(vnode), state: 0.0 }).collect();
-        owners = relieve(&owners, &costs, &[1; 3]).map_or(owners, |relief| relief.owners);
+        owners = relieve(&owners, &costs, &[Size::of_threads(1); 3]).map_or(owners, |relief| relief.owners);
         assert_eq!(owners[0], Rank(0));
     }
 }

@@ -1,8 +1,8 @@
 //! Decides when a pool's teams are split and merged. Every gateway has an [`Organizer`], and the first to act wins.
 //!
-//! A table's *weight* is the number of views that have it as their facts, times the rows that it has ever had. That is
-//! only a guess at its cost, but it is the same on all gateways and changes slowly, so teams do not flap. The measured
-//! load decides how many workers each team gets, which is cheap to correct.
+//! A table's *weight* is the share of the pool's load that the views take which have it as their facts. While the pool is
+//! busy, each team has the load that the leader has measured. Within a team, and in an idle pool, the weight is guessed from
+//! the number of those views times the rows that the table has ever had. The leader's planner gives the teams their workers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,14 +10,14 @@ use std::time::Duration;
 use freshet_plan::{Catalog, Purpose, Relation, Replica, Team, TeamPhase};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{ClusterState, Status, TeamStatus, WorkerState, WorkerStatus};
-use freshet_protocol::team::team_workers_min;
+use freshet_protocol::team::{SettledSize, replica_workers_min};
 use freshet_protocol::{CatalogVersion, Name, TableId, TeamId, Timestamp, ViewId};
 
 use super::facts::Facts;
 use super::forks::ForkWatch;
 use super::placing::has_sink;
 
-/// A pool with fewer workers is one team.
+/// A pool with fewer workers makes no teams, and one with under half as many becomes one team again.
 pub const TEAMS_FROM_WORKERS: usize = 20;
 /// A pool has no more teams than this, and no more than this many for each [`TEAMS_FROM_WORKERS`] workers.
 const TEAMS_MAX: usize = 12;
@@ -34,6 +34,9 @@ const MERGE_BELOW: f64 = 0.25;
 const DISPLACING_FACTOR: f64 = 2.0;
 /// A split must have been due for this long, so that a run of DDL or of joins ends first.
 const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
+/// The teams' measured loads say something once one has this strain. Above the second, a split waits for no joiner to settle.
+const STRAIN_TO_MEASURE: f32 = 0.3;
+const STRAIN_TO_HURRY: f32 = 0.75;
 /// A merge must have been due for this long, since lost workers often come back.
 const MERGE_PATIENCE: Duration = Duration::from_secs(60);
 /// Or for this long, if the pool has under half of the workers that teams need.
@@ -138,20 +141,24 @@ pub struct Organizer {
     from_workers: usize,
     /// By pool: how long the change that is due must wait, and since when it has.
     due: BTreeMap<Name, (Duration, Timestamp)>,
-    /// The catalog of the last review.
+    /// By pool. A new catalog may have its teams at once, so it begins these anew.
+    sizes: BTreeMap<Name, SettledSize>,
+    /// The catalog and the time of the last review.
     version: CatalogVersion,
+    reviewed: Timestamp,
     forks: ForkWatch,
 }
 
 impl Organizer {
     pub fn new(from_workers: usize) -> Organizer {
-        Organizer { from_workers, due: BTreeMap::new(), version: CatalogVersion(0), forks: ForkWatch::default() }
+        let (due, sizes, version, reviewed, forks) = Default::default();
+        Organizer { from_workers, due, sizes, version, reviewed, forks }
     }
 
     /// A quick test that spares small clusters the [review](Self::review).
     pub fn is_needed(&self, status: &Status) -> bool {
         !self.due.is_empty()
-            || status.workers.len() >= self.from_workers
+            || 2 * status.workers.len() >= self.from_workers
             || status.teams.iter().any(|team| !team.name.is_first())
     }
 
@@ -172,10 +179,15 @@ impl Organizer {
         let (before, resting_until) = (std::mem::take(&mut self.due), catalog.pools.teams.resting_until);
         let (mut chosen, is_new_catalog) =
             (None, std::mem::replace(&mut self.version, catalog.version) != catalog.version);
+        let elapsed = now.since(std::mem::replace(&mut self.reviewed, now));
+        self.sizes.retain(|_, _| !is_new_catalog);
         let cheap_forks = self.forks.review(now, catalog, status);
         for first in status.teams.iter().filter(|team| team.name.is_first()) {
-            let pool = Pool::new(catalog, status, first, self.from_workers);
+            let mut pool = Pool::new(catalog, status, first, self.from_workers);
             let name = Name::from(pool.name);
+            self.sizes.retain(|other, _| *other != name || pool.size >= self.from_workers);
+            let settled_size = self.sizes.entry(name.clone()).or_default().follow(pool.size, elapsed);
+            pool.settled_size = if first.strain > STRAIN_TO_HURRY { pool.size } else { settled_size };
             let regrouping =
                 |step, resting_until| Regrouping { base: catalog.version, pool: name.clone(), step, resting_until };
             if let Some(step) = pool.take_back() {
@@ -200,6 +212,7 @@ impl Organizer {
 }
 
 /// One pool, as a catalog and a status describe it.
+#[derive(Clone)]
 struct Pool<'a> {
     name: &'a str,
     catalog: &'a Catalog,
@@ -207,6 +220,9 @@ struct Pool<'a> {
     first: &'a TeamStatus,
     /// Those that are running, and mean to stay.
     workers: Vec<&'a WorkerStatus>,
+    /// Their number, and that which counts for a split.
+    size: usize,
+    settled_size: usize,
     from_workers: usize,
 }
 
@@ -225,7 +241,8 @@ impl<'a> Pool<'a> {
         let name = first.name.pool();
         let stays =
             |it: &&WorkerStatus| *it.pool == *name && !matches!(it.state, WorkerState::Down | WorkerState::Draining);
-        Pool { name, catalog, status, first, workers: status.workers.iter().filter(stays).collect(), from_workers }
+        let workers = Vec::from_iter(status.workers.iter().filter(stays));
+        Pool { name, catalog, status, first, size: workers.len(), settled_size: workers.len(), workers, from_workers }
     }
 
     /// Those that were split off. Forks have no workers of their own, so they count neither here nor in the statuses.
@@ -290,16 +307,17 @@ impl<'a> Pool<'a> {
 
     /// With how long it must have been due.
     fn due_step(&self) -> Option<(Step, Duration)> {
-        if self.workers.len() < self.from_workers {
+        if 2 * self.size < self.from_workers {
             let teams = self.teams().filter(|(_, team)| team.phase != TeamPhase::Merging).map(|(id, _)| id.clone());
-            let patience = if 2 * self.workers.len() < self.from_workers { SHRUNK_PATIENCE } else { MERGE_PATIENCE };
-            return self.merge(teams.collect()).filter(|_| !self.workers.is_empty()).zip(Some(patience));
+            return self.merge(teams.collect()).filter(|_| !self.workers.is_empty()).zip(Some(SHRUNK_PATIENCE));
         }
         if self.teams().any(|(_, team)| team.phase != TeamPhase::Running) {
             return None;
         }
         let groups = self.groups();
-        self.split(&groups)
+        Some(Pool { size: self.settled_size, ..self.clone() })
+            .filter(|settled| settled.size >= self.from_workers)
+            .and_then(|settled| settled.split(&groups))
             .zip(Some(SPLIT_PATIENCE))
             .or_else(|| self.merge(self.needless_teams(&groups)).zip(Some(MERGE_PATIENCE)))
             .or_else(|| self.unburden().zip(Some(UNBURDEN_PATIENCE)))
@@ -339,19 +357,35 @@ impl<'a> Pool<'a> {
         let group =
             |((team, facts), (views, weight)): (_, (_, f64))| Group { team, facts, views, share: weight / total };
         let mut groups: Vec<Group> = groups.into_iter().map(group).collect();
+        self.weigh_by_load(&mut groups);
         groups.sort_by(|a, b| b.share.total_cmp(&a.share));
         groups
+    }
+
+    /// Scales the guessed shares of each team's groups to that team's share of the measured load.
+    fn weigh_by_load(&self, groups: &mut [Group]) {
+        let is_measured = |team: &TeamStatus| team.load > 0.0 && !team.is_in_transit && !team.is_building;
+        if !self.statuses().all(is_measured) || self.statuses().all(|team| team.strain < STRAIN_TO_MEASURE) {
+            return;
+        }
+        let load: f32 = self.statuses().map(|team| team.load).sum();
+        for team in self.statuses() {
+            let guessed: f64 = groups.iter().filter(|group| group.team == team.name).map(|group| group.share).sum();
+            for group in groups.iter_mut().filter(|group| group.team == team.name) {
+                group.share *= f64::from(team.load / load) / guessed;
+            }
+        }
     }
 
     /// The share of the pool's workers that each of so many teams has at least.
     fn smallest_share(&self, teams: usize) -> f64 {
         // With a lower threshold, a small pool is divided as a large one would be.
-        let workers = self.workers.len() * TEAMS_FROM_WORKERS / self.from_workers;
-        team_workers_min(workers, teams) as f64 / workers as f64
+        let workers = self.size * TEAMS_FROM_WORKERS / self.from_workers;
+        replica_workers_min(workers, teams, 1).max(2) as f64 / workers as f64
     }
 
     fn teams_max(&self) -> usize {
-        (self.workers.len() * TEAMS_AT_FIRST / self.from_workers).min(TEAMS_MAX)
+        (self.size * TEAMS_AT_FIRST / self.from_workers).min(TEAMS_MAX)
     }
 
     /// Gives teams to as many of the first team's heaviest tables as deserve one, and leaves that team enough to do.
@@ -396,7 +430,10 @@ impl<'a> Pool<'a> {
                 self.statuses().any(|it| it.name == *id && f64::from(it.load) <= 2.0 * light * f64::from(load));
             let strays = share(&|group| group.team.is_first() && group.facts == team.facts);
             // One team more than a split would make is let be, so that a single worker's leaving merges nothing.
-            own < light && is_idle || rank >= self.teams_max() || strays > own || displaced == Some(id)
+            own < light && is_idle
+                || rank >= self.teams_max()
+                || strays > own && self.size >= self.from_workers
+                || displaced == Some(id)
         };
         teams.into_iter().enumerate().filter(is_needless).map(|(_, (id, ..))| id.clone()).collect()
     }
@@ -410,6 +447,7 @@ impl<'a> Pool<'a> {
         heaviest.share > DISPLACING_FACTOR * share
             && heaviest.share.min(rest) >= SPLIT_ABOVE * self.smallest_share(present)
             && present <= self.teams_max()
+            && self.settled_size >= self.from_workers
             && self.workers.iter().all(|worker| worker.has_spare_room)
     }
 

@@ -132,7 +132,8 @@ fn replays(changes: &BuildChanges) -> bool {
 fn heavy_tables_get_teams_from_twenty_workers_on_and_nothing_is_backfilled() {
     let mut pool = Pool::new();
     assert_eq!(pool.run(19, 100), None);
-    assert_eq!(pool.run(20, 5).unwrap().starting().count(), 0);
+    assert_eq!(pool.run(20, 290), None, "one join splits no pool");
+    assert_eq!(pool.run(20, 20).unwrap().starting().count(), 0);
     assert_eq!(pool.teams_of("of_pings"), "default Leaving, default/1 Serving");
     pool.end_moves();
     let teams = ["of_pings", "of_orders", "of_clicks", "of_shops"].map(|view| pool.teams_of(view));
@@ -140,8 +141,8 @@ fn heavy_tables_get_teams_from_twenty_workers_on_and_nothing_is_backfilled() {
     assert_eq!(pool.ignored_by(TeamId::default()), ["pings"]);
     assert_eq!(pool.ignored_by(TeamId::numbered(DEFAULT_POOL, 1)), ["orders", "clicks"]);
 
-    assert_eq!((pool.run(20, 200), pool.run(19, 50), pool.run(20, 1), pool.run(19, 50)), (None, None, None, None));
-    assert!(!replays(&pool.run(19, 20).unwrap()));
+    assert_eq!((pool.run(20, 200), pool.run(19, 500), pool.run(9, 5), pool.run(10, 500)), (None, None, None, None));
+    assert!(!replays(&pool.run(9, 20).unwrap()));
     pool.end_moves();
     assert_eq!((&*pool.teams_of("of_pings"), pool.catalog.pools.teams.by_id.len()), ("default Serving", 0));
 }

@@ -20,8 +20,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Costs;
 use super::workload::{
-    BURST_SHARE, Duties, EVENT_BYTES, HOT_SHARE, HOT_VNODES, LOAD_MICROS_PER_BYTE, READING_SHARE, SAVE_MICROS_PER_BYTE,
-    STAGES, least_burst_micros,
+    BARRIERS_MICROS, BURST_SHARE, Duties, EVENT_BYTES, HOT_SHARE, HOT_VNODES, LOAD_MICROS_PER_BYTE, READING_SHARE,
+    SAVE_MICROS_PER_BYTE, STAGES, least_burst_micros,
 };
 use crate::model::{decode, encode};
 
@@ -31,17 +31,21 @@ const BURST_RATIO_MEAN: f64 = 3.7;
 /// A checkpoint has a section for one vnode in so many, which stands for that many times as much. That saves real time.
 const SAVED_ONE_IN: u64 = 16;
 
-/// What each stage of a step costs each thread.
-type StageCosts = Vec<[f64; STAGES + 1]>;
+/// What some work costs. A worker's threads share it, but not one vnode's burst, nor the barriers.
+#[derive(Clone, Copy, Default)]
+pub struct Effort {
+    pub cpu_micros: f64,
+    /// The time that it would take however many threads there were.
+    pub serial_micros: f64,
+}
+
+type StageCosts = [Effort; STAGES + 1];
 
 pub struct CostEngine {
     costs: Costs,
     team: TeamId,
-    threads: usize,
     layout: Layout,
     owned: Vec<Vnode>,
-    /// How many of those each thread has.
-    owned_by_thread: Vec<f64>,
     duties: Arc<Duties>,
     open: BTreeMap<Epoch, StageCosts>,
     /// The bytes that each step since the last checkpoint has added to each vnode.
@@ -51,8 +55,8 @@ pub struct CostEngine {
     /// Since the last report of loads: the time of every vnode, and that of the bursts of some.
     even_micros: f64,
     burst_micros: BTreeMap<Vnode, f64>,
-    /// What the calls since the last [`CostEngine::take_micros`] have cost the thread that took longest.
-    micros: f64,
+    /// Of the calls since the last [`CostEngine::take_effort`].
+    effort: Effort,
 }
 
 /// A number in `(0, 1]` that depends only on these.
@@ -62,26 +66,24 @@ fn chance(seed: u64, parts: [u64; 4]) -> f64 {
 }
 
 impl CostEngine {
-    pub fn new(costs: Costs, team: TeamId, threads: u16) -> CostEngine {
+    pub fn new(costs: Costs, team: TeamId) -> CostEngine {
         CostEngine {
             costs,
             team,
-            threads: threads.into(),
             layout: Layout::default(),
             owned: Vec::new(),
-            owned_by_thread: Vec::new(),
             duties: Arc::default(),
             open: BTreeMap::new(),
             unsaved: BTreeMap::new(),
             saving: None,
             even_micros: 0.0,
             burst_micros: BTreeMap::new(),
-            micros: 0.0,
+            effort: Effort::default(),
         }
     }
 
-    pub fn take_micros(&mut self) -> f64 {
-        std::mem::take(&mut self.micros)
+    pub fn take_effort(&mut self) -> Effort {
+        std::mem::take(&mut self.effort)
     }
 
     fn vnode_bytes(&self) -> f64 {
@@ -90,21 +92,20 @@ impl CostEngine {
     }
 
     fn price(&mut self, work: &Work, step: Step) -> StageCosts {
-        let mut costs = vec![[self.duties.fixed_micros / (STAGES + 1) as f64; STAGES + 1]; self.threads];
+        let [cpu_micros, serial_micros] =
+            [self.duties.fixed_micros, BARRIERS_MICROS].map(|it| it / (STAGES + 1) as f64);
+        let mut costs = [Effort { cpu_micros, serial_micros }; STAGES + 1];
         let (duties, mut even) = (self.duties.clone(), 0.0);
         for (id, rows) in &work.table_rows {
             let Some(&(table, share)) = duties.tables.get(id) else { continue };
             let row_micros = share * self.costs.row_micros(table);
             let read: u32 = work.all_inputs().filter(|input| input.table == *id).map(|input| input.slice.rows).sum();
-            let reading = READING_SHARE * row_micros * f64::from(read) / self.threads as f64;
-            costs.iter_mut().for_each(|thread| thread[0] += reading);
+            costs[0].cpu_micros += READING_SHARE * row_micros * f64::from(read);
             even += (1.0 - READING_SHARE - BURST_SHARE) * row_micros * *rows as f64 / VNODES as f64;
             self.add_bursts(&mut costs, (table as u64, step), BURST_SHARE * row_micros * *rows as f64);
             *self.unsaved.entry(step).or_default() += share * EVENT_BYTES * *rows as f64 / VNODES as f64;
         }
-        for (thread, vnodes) in costs.iter_mut().zip(&self.owned_by_thread) {
-            thread[1..].iter_mut().for_each(|stage| *stage += even * vnodes / STAGES as f64);
-        }
+        costs[1..].iter_mut().for_each(|stage| stage.cpu_micros += even * self.owned.len() as f64 / STAGES as f64);
         self.even_micros += even;
         costs
     }
@@ -123,14 +124,17 @@ impl CostEngine {
             if self.layout.owners[vnode.index()] == self.layout.me {
                 let root = draw(burst, 3).sqrt();
                 let micros = least * (root * root.sqrt()).recip().min(BURST_RATIO_MAX);
-                costs[vnode.index() % self.threads][1 + (draw(burst, 4) * STAGES as f64) as usize % STAGES] += micros;
+                let stage = &mut costs[1 + (draw(burst, 4) * STAGES as f64) as usize % STAGES];
+                stage.cpu_micros += micros;
+                stage.serial_micros = stage.serial_micros.max(micros);
                 *self.burst_micros.entry(vnode).or_default() += micros;
             }
         }
     }
 
     fn run_stage(&mut self, epoch: Epoch, stage: usize) -> Next {
-        self.micros += self.open[&epoch].iter().map(|thread| thread[stage]).fold(0.0, f64::max);
+        self.effort.cpu_micros += self.open[&epoch][stage].cpu_micros;
+        self.effort.serial_micros += self.open[&epoch][stage].serial_micros;
         if stage < STAGES {
             return Next::Send(vec![Bytes::new(); self.layout.members], Remaining::Nothing);
         }
@@ -147,8 +151,6 @@ impl CostEngine {
 impl Engine for CostEngine {
     fn restart(&mut self, layout: Layout, _keep: &[Vnode]) {
         self.owned = Vnode::all().filter(|vnode| layout.owners.get(vnode.index()) == Some(&layout.me)).collect();
-        self.owned_by_thread = vec![0.0; self.threads];
-        self.owned.iter().for_each(|vnode| self.owned_by_thread[vnode.index() % self.threads] += 1.0);
         (self.open, self.unsaved, self.saving, self.even_micros, self.burst_micros) = Default::default();
         self.layout = layout;
     }
@@ -188,7 +190,7 @@ impl Engine for CostEngine {
     }
 
     fn begin_save(&mut self, after: Step, upto: Step, whole: &[Vnode], _is_moving: bool) -> Option<Capture> {
-        let bytes = self.gained_bytes(after, upto) * self.owned.len() as f64 / self.threads as f64;
+        let bytes = self.gained_bytes(after, upto) * self.owned.len() as f64;
         let capture = Capture { sections: self.save(after, upto, whole), ..Capture::default() };
         self.saving = Some((SAVE_MICROS_PER_BYTE * bytes / f64::from(Capture::PORTIONS), Capture::PORTIONS, capture));
         self.continue_save()
@@ -196,14 +198,14 @@ impl Engine for CostEngine {
 
     fn continue_save(&mut self) -> Option<Capture> {
         let (micros, portions, _) = self.saving.as_mut().expect("a save has begun");
-        self.micros += *micros;
+        self.effort.cpu_micros += *micros;
         *portions -= 1;
         self.saving.take_if(|(_, portions, _)| *portions == 0).map(|(.., capture)| capture)
     }
 
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
         let bytes = loads.iter().flat_map(|load| &load.sections).map(|section| decode::<u64>(section)).sum::<u64>();
-        self.micros += LOAD_MICROS_PER_BYTE * bytes as f64 / self.threads as f64;
+        self.effort.cpu_micros += LOAD_MICROS_PER_BYTE * bytes as f64;
         self.costs.accounts().loaded_bytes += bytes as f64;
         Ok(())
     }

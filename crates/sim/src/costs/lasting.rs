@@ -19,6 +19,7 @@ use crate::world::{Ailment, Cut, Dice, Host, Role, Symptom, World};
 const FAULT_LASTS: Duration = Duration::from_secs(45);
 const FAULT_PAUSE: Duration = Duration::from_secs(15);
 const SLOWDOWN: u32 = 5;
+const SLOWING_AFTER: Duration = Duration::from_secs(10);
 
 /// A drill's fault begins after this long under load.
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -82,11 +83,19 @@ pub async fn each_minute(world: &World, mut dice: Dice) {
     }
 }
 
+/// As [`Setup::has_slow_workers`].
+pub async fn slow_some_workers(world: &World) {
+    sleep(SLOWING_AFTER).await;
+    let workers = world.hosts(Some(Role::Worker));
+    workers.iter().step_by(6).for_each(|host| world.slow_down(*host, 2));
+    world.slow_down(workers[1], SLOWDOWN);
+}
+
 fn names(world: &World, hosts: &BTreeSet<Host>) -> Vec<Name> {
     hosts.iter().map(|host| world.name(*host)).collect()
 }
 
-/// One fault of all the machines that have a certain team, under a light and steady load, with the default settings.
+/// One fault of the machines that have a certain team, or of one of them, under a light and steady load, with the default settings.
 #[derive(Clone, Copy, Debug)]
 pub struct LastingDrill {
     pub fault: MachineFault,
@@ -155,6 +164,7 @@ impl LastingDrill {
     }
 
     fn victims(self, world: &World) -> BTreeSet<Host> {
+        use MachineFault::{ReadsAreDamaged, StoreHangs, StoreRefusesWrites};
         let placements = world.uplinks()[0].cluster().placements.clone();
         let is_candidate = |replica: &Replica| {
             *replica == Replica::of(&replica.team) && (replica.team.pool() == SIDE_POOL) == self.setup.has_side_pool
@@ -164,8 +174,10 @@ impl LastingDrill {
             BTreeSet::from_iter(world.machines().into_iter().filter(has_member).flatten())
         };
         let candidates = placements.iter().filter(|(replica, _)| is_candidate(replica));
+        // A team is spread over machines, and a fault of the store on several of them may be the store's own.
+        let is_of_store = matches!(self.fault, StoreHangs | StoreRefusesWrites | ReadsAreDamaged);
         candidates
-            .map(|(_, placement)| hosts_around(&placement.names))
+            .map(|(_, placement)| hosts_around(&placement.names[..if is_of_store { 1 } else { placement.names.len() }]))
             .min_by_key(BTreeSet::len)
             .expect("there is a team")
     }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::DEFAULT_POOL;
 use freshet_protocol::status::ClusterState;
-use futures::future::{join, join_all};
+use futures::future::{OptionFuture, join, join_all, join3};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
@@ -55,6 +55,8 @@ pub struct Setup {
     pub is_steady: bool,
     /// Each minute one machine has a fault, which lasts for most of that minute.
     pub has_faults: bool,
+    /// After ten seconds, a sixth of the workers run at half their speed for good, and one more at a fifth.
+    pub has_slow_workers: bool,
     /// Every second machine is in another pool, which has the views over one table.
     pub has_side_pool: bool,
 }
@@ -70,6 +72,7 @@ impl Setup {
         may_have_twins: false,
         is_steady: false,
         has_faults: false,
+        has_slow_workers: false,
         has_side_pool: false,
     };
 
@@ -91,9 +94,10 @@ pub fn run_with_costs(seed: u64, setup: Setup) -> Result<Report, String> {
     under_load(seed, setup, async |world, costs, traffic, dice| {
         let census = Census::new(costs);
         let faults = async { if setup.has_faults { lasting::each_minute(world, dice).await } else { pending().await } };
+        let slowing = OptionFuture::from(setup.has_slow_workers.then(|| lasting::slow_some_workers(world)));
         tokio::select! {
             biased;
-            _ = join(census.keep(world, costs), faults) => unreachable!("they never end"),
+            _ = join3(census.keep(world, costs), faults, slowing) => unreachable!("they never end"),
             () = sleep(setup.lasts) => census.report(world, costs, &traffic.batches.borrow()),
         }
     })

@@ -46,6 +46,7 @@ pub struct Processor {
     costs: Costs,
     cores: Cores,
     engine: CostEngine,
+    threads: f64,
     dice: Dice,
     /// It ends with the last job.
     timer: Pin<Box<Sleep>>,
@@ -57,6 +58,8 @@ pub struct Processor {
     since: Instant,
     wall_micros: f64,
     cpu_micros: f64,
+    /// The same wall time, summed over the threads.
+    thread_micros: f64,
     /// The part of the last job that was still to come at that heartbeat.
     carried_micros: f64,
     stretch: f64,
@@ -66,7 +69,8 @@ impl Processor {
     pub fn new(costs: Costs, cores: Cores, config: &Config, mut dice: Dice) -> Processor {
         let now = Instant::now();
         Processor {
-            engine: CostEngine::new(costs.clone(), config.replica.team.clone(), config.threads),
+            engine: CostEngine::new(costs.clone(), config.replica.team.clone()),
+            threads: config.threads.into(),
             costs,
             cores,
             until_stall: dice.within(0.0..2.0),
@@ -76,6 +80,7 @@ impl Processor {
             since: now,
             wall_micros: 0.0,
             cpu_micros: 0.0,
+            thread_micros: 0.0,
             carried_micros: 0.0,
             stretch: 1.0,
         }
@@ -96,16 +101,21 @@ impl Processor {
 impl Compute for Processor {
     fn submit(&mut self, job: Job) {
         job(&mut self.engine);
-        let cpu = self.engine.take_micros();
+        let effort = self.engine.take_effort();
+        let shared = effort.cpu_micros / self.threads;
+        let cpu = shared.max(effort.serial_micros);
         let wall = self.wall_micros(cpu);
         (self.cpu_micros, self.wall_micros) = (self.cpu_micros + cpu, self.wall_micros + wall);
-        self.costs.accounts().busy_micros += wall;
+        // Other seats have the cores that a long burst leaves idle.
+        let taken = if cpu > 0.0 { wall * shared / cpu } else { 0.0 };
+        self.costs.accounts().busy_micros += taken;
+        self.thread_micros += taken * self.threads;
         let mut free_at = self.cores.free_at.lock().expect("adding does not panic");
-        let begins = Instant::now().max(*free_at);
-        *free_at = begins + Duration::from_micros(wall as u64);
-        self.job = (begins, *free_at);
-        if *free_at - TIMER_STEP > Instant::now() {
-            self.timer.as_mut().reset(*free_at - TIMER_STEP);
+        let begins = Instant::now().max(*free_at).max(self.job.1);
+        *free_at = Instant::now().max(*free_at) + Duration::from_micros(taken as u64);
+        self.job = (begins, begins + Duration::from_micros(wall as u64));
+        if self.job.1 - TIMER_STEP > Instant::now() {
+            self.timer.as_mut().reset(self.job.1 - TIMER_STEP);
         }
     }
 
@@ -128,7 +138,9 @@ impl Compute for Processor {
         }
         let to_come = (ends - now.max(begins)).as_micros() as f64;
         let busy = wall + std::mem::replace(&mut self.carried_micros, to_come) - to_come;
-        Pace { busy: (busy / window.as_micros() as f64).clamp(0.0, 1.0) as f32, effort: 100.0 * self.stretch as f32 }
+        let busy = (busy / window.as_micros() as f64).clamp(0.0, 1.0);
+        let threads_at_once = (std::mem::take(&mut self.thread_micros) / wall.max(1.0)).max(1.0);
+        Pace { busy: busy as f32, busy_threads: (busy * threads_at_once) as f32, effort: 100.0 * self.stretch as f32 }
     }
 }
 

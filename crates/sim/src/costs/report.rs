@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::Name;
-use freshet_protocol::status::WorkerState;
+use freshet_protocol::status::{WorkerState, WorkerStatus};
 use freshet_protocol::team::Replica;
 use freshet_uplink::Placement;
 use tokio::time::{Instant, sleep};
@@ -45,6 +45,8 @@ pub struct Report {
     pub minutes: Vec<Figures>,
     /// The number of workers of each team at the end, with those of its twin.
     pub teams: Vec<u32>,
+    /// The workers at the end.
+    pub workers: Vec<WorkerStatus>,
 }
 
 /// Counts that only grow.
@@ -114,6 +116,7 @@ impl Census {
             whole: Figures::between(&tallies[0], &tallies[tallies.len() - 1], workers, batches),
             minutes: tallies.windows(2).map(|pair| Figures::between(&pair[0], &pair[1], workers, batches)).collect(),
             teams: world.status().iter().flat_map(|status| &status.teams).map(|team| team.workers).collect(),
+            workers: world.status().map(|status| status.workers.clone()).unwrap_or_default(),
         }
     }
 }

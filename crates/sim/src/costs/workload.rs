@@ -29,7 +29,7 @@ const BURST_MICROS_MIN: [f64; 2] = [200.0, 700.0];
 pub const HOT_VNODES: u64 = 64;
 pub const HOT_SHARE: f64 = 0.5;
 /// What each epoch with input costs a member for its barriers, and for all views together.
-const BARRIERS_MICROS: f64 = 3000.0;
+pub const BARRIERS_MICROS: f64 = 3000.0;
 const ALL_VIEWS_MICROS: f64 = 20_000.0;
 /// For each byte of new state that a checkpoint saves, with the later rewrites of it, and for each byte that is loaded.
 pub const SAVE_MICROS_PER_BYTE: f64 = 0.022;

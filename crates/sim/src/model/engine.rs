@@ -471,7 +471,7 @@ impl Engine for Model {
 
     fn take_loads(&mut self) -> Vec<VnodeLoad> {
         let Some(layout) = self.layout.as_ref().filter(|_| self.uneven) else { return Vec::new() };
-        let state_bytes = if layout.me.0 == 0 { 100 << 20 } else { 10 << 20 };
+        let state_bytes = if layout.me.0 == 0 { 3 << 20 } else { 300 << 10 };
         Vnode::all()
             .filter(|vnode| self.owns(*vnode))
             .map(|vnode| VnodeLoad { vnode, micros: 0, state_bytes })

@@ -173,6 +173,6 @@ impl Compute for Core {
     fn pace(&mut self) -> Pace {
         let window = std::mem::replace(&mut self.since, Instant::now()).elapsed();
         let busy = Duration::from_millis(self.busy_millis.swap(0, Relaxed)).div_duration_f32(window).min(1.0);
-        Pace { busy, effort: self.slowdown.load(Relaxed) as f32 * self.dice.within(85.0..115.0) }
+        Pace { busy, busy_threads: busy, effort: self.slowdown.load(Relaxed) as f32 * self.dice.within(85.0..115.0) }
     }
 }

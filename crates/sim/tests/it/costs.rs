@@ -1,41 +1,67 @@
-//! Runs with costs show what was measured on 150 real workers, which journal 5101 has. The time is simulated.
+//! Holds the planner to its promises, in runs with costs. The time is simulated.
 
 use std::sync::Mutex;
 use std::time::Duration;
 
-use freshet_sim::{Figures, Setup, run_with_costs};
+use freshet_protocol::status::WorkerState;
+use freshet_sim::{Report, Setup, run_with_costs};
 
 use crate::{assert_all_pass, assert_replays};
 
 const SMALL: Setup = Setup { cores: 24, events_per_second: 60_000.0, lasts: Duration::from_secs(30), ..Setup::FITTED };
 
-fn figures(seeds: std::ops::Range<u64>, setup: Setup) -> Vec<Figures> {
+fn reports(seeds: std::ops::Range<u64>, setup: Setup) -> Vec<Report> {
     let all = Mutex::new(Vec::new());
-    assert_all_pass(seeds, |seed| run_with_costs(seed, setup).map(|report| all.lock().unwrap().push(report.whole)));
+    assert_all_pass(seeds, |seed| run_with_costs(seed, setup).map(|report| all.lock().unwrap().push(report)));
     all.into_inner().unwrap()
 }
 
-/// This holds the simulator to the present controllers' faults. Whatever mends those should turn it into a test of its own.
 #[test]
-fn uneven_machines_saturate_a_cluster_whose_workers_are_mostly_idle() {
-    let flood = Setup { events_per_second: 1e6, lasts: Duration::from_secs(60), ..Setup::FITTED };
-    let runs = figures(1..4, flood);
-    for run in &runs {
-        assert!((300_000.0..900_000.0).contains(&run.events_per_second), "{run:?}");
-        assert!((0.15..0.36).contains(&run.busy_share) && run.useful_share < run.busy_share, "{run:?}");
-        assert!(run.lag_p99 > Duration::from_secs(10), "{run:?}");
+fn a_steady_load_on_even_machines_moves_nothing_once_it_has_settled() {
+    let steady = Setup { is_steady: true, may_have_twins: true, lasts: Duration::from_secs(240), ..SMALL };
+    for Report { whole, minutes, .. } in reports(0..2, steady) {
+        assert!(whole.events_per_second > 0.95 * SMALL.events_per_second, "{whole:?}");
+        assert!(whole.lag_p99 < Duration::from_secs(1) && whole.verdicts_of_slowness == 0, "{whole:?}");
+        assert!(minutes[2..].iter().all(|minute| minute.generations == 0), "{minutes:?}");
     }
-    let sum = |count: fn(&Figures) -> u64| runs.iter().map(count).sum::<u64>();
-    assert!(sum(|run| run.verdicts_of_slowness) >= 5 && sum(|run| run.generations) >= 20, "{runs:?}");
 }
 
 #[test]
-fn even_machines_keep_up_with_a_moderate_load_and_none_is_found_slow() {
-    for run in figures(0..2, Setup { is_steady: true, ..SMALL }) {
-        assert!(run.events_per_second > 0.95 * SMALL.events_per_second, "{run:?}");
-        assert!(run.lag_p99 < Duration::from_secs(1) && run.verdicts_of_slowness == 0, "{run:?}");
-        // An event costs about 45 microseconds while there is little state.
-        assert!((0.09..0.14).contains(&run.useful_share), "{run:?}");
+fn no_worker_of_a_drifting_machine_is_put_out() {
+    for Report { whole, .. } in reports(0..3, Setup { lasts: Duration::from_secs(120), ..SMALL }) {
+        assert!(whole.events_per_second > 0.95 * SMALL.events_per_second, "{whole:?}");
+        assert_eq!(whole.verdicts_of_slowness, 0);
+    }
+}
+
+#[test]
+fn workers_at_half_speed_keep_a_smaller_share_and_results_stay_fresh() {
+    let (events_per_second, lasts) = (150_000.0, Duration::from_secs(120));
+    let setup = Setup { is_steady: true, has_slow_workers: true, events_per_second, lasts, ..SMALL };
+    for Report { minutes, workers, .. } in reports(0..2, setup) {
+        assert!(minutes[1].lag_p99 < Duration::from_secs(2), "{minutes:?}");
+        let halved = Vec::from_iter(workers.iter().filter(|worker| (0.4..0.65).contains(&worker.speed)));
+        assert!(halved.len() == 4 && halved.iter().all(|worker| worker.state == WorkerState::Active), "{workers:?}");
+        assert!(halved.iter().map(|worker| worker.weight).sum::<f64>() < 4.0 * 0.85, "{halved:?}");
+    }
+}
+
+#[test]
+fn twins_give_way_to_a_load_that_needs_their_workers() {
+    let flood =
+        Setup { is_steady: true, may_have_twins: true, events_per_second: 220_000.0, lasts: 4 * SMALL.lasts, ..SMALL };
+    for Report { whole, minutes, .. } in reports(0..2, flood) {
+        assert!(whole.events_per_second > 0.95 * flood.events_per_second, "{minutes:?}");
+        assert!(whole.lag_p99 < Duration::from_secs(8), "{minutes:?}");
+    }
+}
+
+#[test]
+fn large_workers_serve_several_teams() {
+    let large = Setup { cores: 144, threads: 6, events_per_second: 200_000.0, has_faults: true, ..SMALL };
+    for Report { whole, workers, .. } in reports(0..2, large) {
+        assert!(whole.events_per_second > 0.9 * large.events_per_second, "{whole:?}");
+        assert!(2 * workers.iter().filter(|worker| worker.teams.len() > 1).count() > workers.len(), "{workers:?}");
     }
 }
 

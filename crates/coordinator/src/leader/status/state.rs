@@ -57,7 +57,7 @@ impl Leader {
                 _ if steering.is_handing_over() => "the checkpoint with which vnodes change hands".to_owned(),
                 Some(_) => catching_up(" after a move or a fork"),
                 None if crew.settling => "the log to record the end of a move".to_owned(),
-                None if steering.wants_turn() => "its turn to move vnodes".to_owned(),
+                None if steering.is_about_to_move() => "its workers to stop changing".to_owned(),
                 None => "the new owners of vnodes to load them".to_owned(),
             };
             (ClusterState::Rebalancing, waits_for)
