@@ -469,6 +469,7 @@ mod tests {
                 state: WorkerState::Down,
                 vnodes: 4096,
                 weight: 0.0,
+                speed: 1.0,
                 busy: 0.0,
                 state_bytes: 0,
                 resident_bytes: 0,
