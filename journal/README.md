@@ -1123,6 +1123,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5321](5321-the-nearest-are-a-spatial-join-with-a-reach.md) The nearest few are a spatial join with a reach
 - [5322](5322-spatial-joins-forget-and-are-shared.md) Spatial joins forget, and are shared
 - [5344](5344-ranges-are-learned-by-queries.md) The ranges of slices are learned by queries
+- [5360](5360-ids-after-a-restore-and-in-upserts.md) Ids after a restore, and in upserts
 - [5200](5200-any-thread-takes-any-task.md) Any thread takes any task
 - [5260](5260-catching-up-without-redoing-work.md) Catching up without redoing work
 - [5261](5261-successors-keep-copies.md) Successors keep copies, packed as far as they can unpack them in time

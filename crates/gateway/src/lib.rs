@@ -47,7 +47,7 @@ pub use late::{EventTimes, Present};
 pub use limits::{Cores, MEMORY_BYTES_MIN, Memory, hold_text};
 pub use listener::{Connections, Listener, Place};
 pub use live::LiveSql;
-pub use sql::{CopyIn, Outcome, Planner, Rows, Session};
+pub use sql::{CopyIn, Outcome, Planner, Rows, Session, counters_after_restore};
 pub use status::Status;
 pub use tls::load_tls;
 

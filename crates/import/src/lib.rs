@@ -28,12 +28,13 @@ mod topics;
 mod tree;
 mod upgrade;
 
-use freshet_coordinator::{BackupError, Copied, PATIENCE, restore_found, unless_failing};
+use freshet_coordinator::{BackupError, Copied, Ledger, PATIENCE, restore_found, unless_failing};
+use freshet_plan::Catalog;
 use freshet_protocol::Timestamp;
-use freshet_store::{Found, OpenError, StoreError};
+use freshet_store::{Found, OpenError, Store, StoreError};
 
 use earlier::Earlier;
-use rewrite::{Purpose, rewrite};
+use rewrite::{Purpose, on_deep_stack, rewrite};
 pub use upgrade::Upgrade;
 
 /// Why a store has not been imported.
@@ -61,13 +62,28 @@ pub enum ImportError {
 /// As [`freshet_coordinator::restore`], from a backup or a copy of any released format. That is left as it is.
 /// `accepted` is as for [`Upgrade::prepare`].
 pub async fn restore(from: &str, to: &str, accepted: &[String], now: Timestamp) -> Result<Copied, ImportError> {
+    let skip_ids = async |ledger: &mut Ledger, store: &Store| skip_ids(ledger, store, now).await;
     match Found::unless_failing_for(from, PATIENCE).await {
         Err(OpenError::Earlier { found: format, .. }) => {
             let found = read::open(from, format).await?;
             let import = rewrite(&found.store, Earlier::of(format), Purpose::Restore, accepted);
             let imported = unless_failing(&[&found], import).await?;
-            Ok(restore_found(&found, Some(&imported), to, now).await?)
+            Ok(restore_found(&found, Some(&imported), to, now, skip_ids).await?)
         }
-        found => Ok(restore_found(&found?, None, to, now).await?),
+        found => Ok(restore_found(&found?, None, to, now, skip_ids).await?),
     }
+}
+
+/// Moves the counters of identity columns past the numbers that may have been given since this ledger was backed up.
+async fn skip_ids(ledger: &mut Ledger, store: &Store, now: Timestamp) -> Result<(), StoreError> {
+    let sealed = ledger.sealed();
+    let Some(extent) = sealed.catalog.extent else { return Ok(()) };
+    let (bytes, producers) = (store.read_one(extent).await?, &ledger.producers);
+    let taken = |producer: &str| producers.get(producer).map_or(0, |(last, _)| *last);
+    let counters = on_deep_stack(|| {
+        let catalog = Catalog::decode(&bytes).map_err(|why| StoreError::unreadable("the newest catalog", why))?;
+        Ok::<_, StoreError>(freshet_gateway::counters_after_restore(&catalog, now.since(sealed.time), taken))
+    })?;
+    ledger.producers.extend(counters.into_iter().map(|(producer, last)| (producer, (last, sealed.epoch))));
+    Ok(())
 }

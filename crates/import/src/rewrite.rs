@@ -120,7 +120,7 @@ async fn rewrite_from<L: OldLedger>(
     Ok(Imported { ledger, rewritten, rewritten_keys })
 }
 
-fn on_deep_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn on_deep_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
         thread.expect("a thread can be started").join().expect("a conversion does not panic")

@@ -228,15 +228,17 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
 
 /// Makes `to` the store of a new cluster, from a backup or from any other copy of a store. `now` is the time of day.
 pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
-    restore_found(&Found::unless_failing_for(from, PATIENCE).await?, None, to, now).await
+    restore_found(&Found::unless_failing_for(from, PATIENCE).await?, None, to, now, async |_, _| Ok(())).await
 }
 
 /// As [`restore`]. If the store that was `found` is of an earlier format, it must have been `imported`.
+/// `amend` may change the new cluster's first ledger, and is given the store that has all its objects.
 pub async fn restore_found(
     found: &Found,
     imported: Option<&Imported>,
     to: &str,
     now: Timestamp,
+    amend: impl AsyncFnOnce(&mut Ledger, &Store) -> Result<(), StoreError>,
 ) -> Result<Copied, BackupError> {
     cluster_of(found)?;
     let (source, config) = (Source { store: &found.store, imported, may_be_shortened: true }, usual_config());
@@ -250,7 +252,7 @@ pub async fn restore_found(
         return Err(BackupError::NothingToCopy);
     }
     let restored = Found::unless_failing_for(to, PATIENCE).await?;
-    unless_failing(&[found, &restored], restore_verified(source, &restored, to, now)).await
+    unless_failing(&[found, &restored], restore_verified(source, &restored, to, now, amend)).await
 }
 
 async fn restore_verified(
@@ -258,6 +260,7 @@ async fn restore_verified(
     restored: &Found,
     to: &str,
     now: Timestamp,
+    amend: impl AsyncFnOnce(&mut Ledger, &Store) -> Result<(), StoreError>,
 ) -> Result<Copied, BackupError> {
     if !matches!(restored.claim(Identity::of_new_restore(restored.place.clone())).await?, Identity::Restoring { .. }) {
         return Err(BackupError::Occupied(to.to_owned()));
@@ -269,6 +272,7 @@ async fn restore_verified(
     let now = present.iter().map(|key| Timestamp(key.born.0 as i64 * 1000)).fold(now, Timestamp::max);
     let copy = async |key| source.store_of(key).copy_object(key, &restored.store).await;
     let (mut ledger, copied) = visit_live_objects(&usual_config(), source, &mut Lease::none(), present, copy).await?;
+    amend(&mut ledger, &restored.store).await?;
     ledger.begin_new_cluster(now);
     // The first snapshot decides between attempts. One that loses still ends the restore, in case the winner has died.
     let overtaken = || BackupError::Overtaken(to.to_owned());

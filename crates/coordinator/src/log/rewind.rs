@@ -59,7 +59,7 @@ pub async fn set_time(from: &str, to: &str, now: Timestamp) -> Result<Rewound, B
     let by = newest.sealed().time.since(ledger.sealed().time);
     let has_stopped_views = ledger.replicas().flat_map(|it| &it.members.stopped).any(|stop| stop.code == TIME_WAS_SET);
     let imported = Imported { ledger, rewritten: found.store.clone(), rewritten_keys: BTreeSet::new() };
-    let copied = restore_found(&found, Some(&imported), to, now).await?;
+    let copied = restore_found(&found, Some(&imported), to, now, async |_, _| Ok(())).await?;
     if !unless_failing(&[&found], async { Ok::<_, BackupError>(log.is_vacant(newest.position()).await) }).await? {
         return Err(BackupError::WentOn { from: from.to_owned(), to: to.to_owned() });
     }

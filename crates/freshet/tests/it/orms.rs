@@ -9,7 +9,7 @@ use freshet_launch::Layout;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::loaded::{soon, until};
 use crate::support::{BINARY, cluster, freshet, succeeds};
@@ -153,16 +153,49 @@ async fn no_id_is_given_twice_while_gateways_and_leaders_die() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_cluster_gives_no_id_that_was_given_before_its_backup() {
+async fn a_restored_cluster_gives_no_id_that_was_given_before_or_after_its_backup() {
     let (directory, cluster) = cluster(|layout| Layout { workers: 1, gateways: 1, ..layout }).await;
-    let (client, insert) = (cluster.client(), "INSERT INTO t (n) SELECT generate_series(1, 10) RETURNING id");
-    client.sql("CREATE TABLE t (id SERIAL PRIMARY KEY, n INT)").await.unwrap();
-    let last = client.sql(insert).await.unwrap().rows[9][0].as_u64();
-    client.sql("DELETE FROM t").await.unwrap();
+    let tables = "CREATE TABLE t (a SERIAL PRIMARY KEY, b SMALLSERIAL, c BIGSERIAL, n INT);
+        CREATE TABLE unused (a INT GENERATED ALWAYS AS IDENTITY (START WITH 9 INCREMENT BY 7), n INT)";
+    let ids = async |client: freshet_client::Client, table: &str| {
+        let insert = format!("INSERT INTO {table} (n) SELECT generate_series(1, 3000) RETURNING *");
+        let rows = client.sql(&insert).await.unwrap().rows;
+        let numbers = |row: &Vec<Value>| Vec::from_iter(row[..row.len() - 1].iter().map(|it| it.as_i64().unwrap()));
+        (numbers(&rows[0]), numbers(&rows[2999]))
+    };
+    cluster.client().sql(tables).await.unwrap();
+    ids(cluster.client(), "t").await;
     let [backup, store] = ["backup", "restored"].map(|name| directory.path().join(name).display().to_string());
     succeeds(&mut freshet(&format!("backup --store {} --to {backup}", cluster.layout().store)));
+    let given = [ids(cluster.client(), "t").await.1, ids(cluster.client(), "unused").await.1].concat();
     succeeds(&mut freshet(&format!("restore --from {backup} --store {store}")));
     let layout = Layout { store, workers: 1, ..Layout::new(BINARY, &directory.path().join("second")) };
     let restored = freshet_launch::Cluster::start(layout).await.unwrap();
-    assert!(restored.client().sql(insert).await.unwrap().rows[0][0].as_u64() > last);
+    let next = [ids(restored.client(), "t").await.0, ids(restored.client(), "unused").await.0].concat();
+    assert!(next.iter().zip(&given).all(|(next, given)| next > given), "{next:?} after {given:?}");
+    restored.client().sql("CREATE TABLE later (a SERIAL, n INT)").await.unwrap();
+    assert_eq!(ids(restored.client(), "later").await.0, [1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_conflict_does_not_go_by_a_number_that_is_yet_to_be_given() {
+    let (_directory, cluster) = cluster(|layout| Layout { workers: 1, gateways: 1, ..layout }).await;
+    let client = cluster.client();
+    let rows = async |sql: &str| client.sql(sql).await.map(|it| json!(it.rows)).map_err(|error| error.to_string());
+    let columns = ["c INT NOT NULL GENERATED ALWAYS AS (v * 2) STORED", "c INT CHECK (coalesce(v, 0) > 0)"];
+    for (table, column) in ["t", "u"].into_iter().zip(columns) {
+        rows(&format!("CREATE TABLE {table} (k INT PRIMARY KEY, v SERIAL, n INT, m INT, {column})")).await.unwrap();
+        let upsert =
+            |action: &str| format!("INSERT INTO {table} AS x (k, n) VALUES (1, 5) ON CONFLICT (k) DO {action}");
+        assert_eq!(rows(&upsert("NOTHING RETURNING v, n")).await, Ok(json!([[1, 5]])));
+        assert_eq!(rows(&upsert("NOTHING RETURNING v, n")).await, Ok(json!([])));
+        let adds = upsert("UPDATE SET n = x.n + excluded.n, m = excluded.m + 1 RETURNING v, n");
+        assert_eq!(rows(&adds).await, Ok(json!([[1, 10]])));
+        assert_eq!(rows(&upsert("UPDATE SET v = excluded.v RETURNING v > 1, n")).await, Ok(json!([[true, 10]])));
+        for reads in ["n = excluded.v", "n = (SELECT excluded.v)", "n = 0 WHERE excluded.v > x.v"] {
+            let refusal = rows(&upsert(&format!("UPDATE SET {reads}"))).await.unwrap_err();
+            assert!(refusal.contains("a generated id through excluded"), "{refusal}");
+        }
+    }
+    rows("INSERT INTO t (k) VALUES (1) ON CONFLICT (k) DO UPDATE SET n = excluded.c").await.unwrap_err();
 }

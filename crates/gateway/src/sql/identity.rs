@@ -2,7 +2,7 @@
 //!
 //! Each column has a counter in the log, which is kept as a producer's sequence is. A gateway takes a run of its positions
 //! with an empty batch, which is applied only if it begins right after the last. It uses them only once that is
-//! acknowledged. So no fault gives a position twice, and one that is lost only leaves a gap.
+//! acknowledged. So no fault gives a position twice, and one that is lost only leaves a gap. A restore leaves one too.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::Array;
-use freshet_plan::{Table, Type, Value};
+use freshet_plan::{Catalog, Identity, Table, Type, Value};
 use freshet_protocol::gateway::{Batch as Offer, Sequence, Verdict};
 use freshet_rows::{Batch, array_of, value_at};
 use freshet_uplink::Upload;
@@ -28,6 +28,11 @@ const UNCHECKED_TIME_MAX: Duration = Duration::from_secs(1);
 const SPARE_MAX: u64 = 1024;
 /// When a gateway knows more counters, it forgets them all.
 const COUNTERS_MAX: usize = 4096;
+/// A restore skips so many positions, and for each second of the backup's age so many more. A narrow column that gave
+/// more for long would run out within a year.
+const SKIPPED_MIN: u64 = 1_000_000;
+const SKIPPED_PER_SECOND_OF_BIGINT: u64 = 1_000_000;
+const SKIPPED_PER_SECOND: u64 = 100;
 
 /// What this gateway has taken of each counter.
 #[derive(Default)]
@@ -49,18 +54,10 @@ impl Gateway {
             let (identity, ty) = (&table.constraints.identities[&at], table.columns[at].ty);
             let count: usize = batches.iter().map(|batch| batch.columns[at].null_count()).sum();
             let mut positions = patiently("new ids", self.take_positions(&identity.counter, count as u64)).await??;
-            let type_max = match ty {
-                Type::Int2 => i16::MAX.into(),
-                Type::Int4 => i32::MAX.into(),
-                _ => i64::MAX,
-            };
             let mut number = || {
                 let position = i128::from(positions.next().expect("one was taken for each NULL"));
                 let number = i128::from(identity.first) + position * i128::from(identity.step);
-                i64::try_from(number)
-                    .ok()
-                    .filter(|it| *it <= type_max.min(identity.max.unwrap_or(i64::MAX)))
-                    .map(Value::Int)
+                i64::try_from(number).ok().filter(|it| *it <= greatest(identity, ty)).map(Value::Int)
             };
             for batch in batches.iter_mut() {
                 let given = &batch.columns[at];
@@ -86,7 +83,7 @@ impl Gateway {
         let left = taken.unused.end - taken.unused.start;
         if count > 0 && (left < count || !is_recent) {
             let spare = if is_recent { (2 * taken.spare).clamp(1, SPARE_MAX) } else { 0 };
-            let (producer, asked) = (Arc::from(format!("{PRODUCER_PREFIX}identity:{counter}")), Instant::now());
+            let (producer, asked) = (producer_of(counter), Instant::now());
             // What is left is still in order if nobody else has taken any since.
             let mut wanted = taken.unused.start..taken.unused.end + count.saturating_sub(left).max(1) + spare;
             let mut first_new = taken.unused.end;
@@ -114,6 +111,37 @@ impl Gateway {
             _ => Err(Error::overloaded("the cluster is too far behind for more input")),
         }
     }
+}
+
+/// How many positions each counter counts as taken after a restore from a backup of this age, by its producer's name.
+///
+/// Nobody knows how many the original has given since, or an earlier restore of the same backup. As with epochs' numbers,
+/// the gap grows with time, and faster than they are likely to. It leaves three quarters of the column's remaining numbers.
+pub fn counters_after_restore(catalog: &Catalog, age: Duration, taken: impl Fn(&str) -> u64) -> Vec<(Arc<str>, u64)> {
+    let skip = |identity: &Identity, ty: Type| {
+        let producer = producer_of(&identity.counter);
+        let all = greatest(identity, ty).abs_diff(identity.first) / identity.step.unsigned_abs();
+        let (taken, rate) =
+            (taken(&producer), if ty == Type::Int8 { SKIPPED_PER_SECOND_OF_BIGINT } else { SKIPPED_PER_SECOND });
+        let skipped = SKIPPED_MIN + (age.as_secs_f64() * rate as f64) as u64;
+        (producer, taken + skipped.min(all.saturating_sub(taken) / 4))
+    };
+    let of_table = |table: &Table| {
+        Vec::from_iter(table.constraints.identities.iter().map(|(at, it)| skip(it, table.columns[*at].ty)))
+    };
+    catalog.tables.values().flat_map(of_table).collect()
+}
+
+fn producer_of(counter: &str) -> Arc<str> {
+    format!("{PRODUCER_PREFIX}identity:{counter}").into()
+}
+
+fn greatest(identity: &Identity, ty: Type) -> i64 {
+    identity.max.unwrap_or(i64::MAX).min(match ty {
+        Type::Int2 => i16::MAX.into(),
+        Type::Int4 => i32::MAX.into(),
+        _ => i64::MAX,
+    })
 }
 
 fn used_up(table: &Table, at: usize) -> Error {

@@ -64,6 +64,7 @@ use commit::Commit;
 pub use copy::CopyIn;
 pub use define::Planner;
 use fair::Permits;
+pub use identity::counters_after_restore;
 use locks::LockGuard;
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;

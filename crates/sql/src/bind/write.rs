@@ -15,8 +15,10 @@ use super::first_use::Taken;
 use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
-use crate::rel::Rel;
-use crate::rel::exprs::{as_literal, ascending, bigint, boolean, compare, if_else, is_null, not, null, or, same};
+use crate::rel::exprs::{
+    as_literal, ascending, bigint, boolean, compare, if_else, is_null, not, null, or, reads_any, same,
+};
+use crate::rel::{Ids, Rel};
 use crate::syntax::{identifier, name_parts, relation_name, whole_identifier};
 use crate::{Condition, Error, Result};
 
@@ -180,7 +182,8 @@ impl<'a> Binder<'a> {
                         whole_identifier(&alias.alias)
                     });
                 let plain = has_new_keys.then(|| (id, rel.clone(), row.clone()));
-                let batch = self.on_conflict((id, rel, row), order, (&alias, &insertion.numbered), conflict)?;
+                let awaited = if has_new_keys { Vec::new() } else { awaiting_numbers(table, &insertion.numbered) };
+                let batch = self.on_conflict((id, rel, row), order, (&alias, &awaited), conflict)?;
                 // A generated key is meant to be new, so there is nothing for the clause to do.
                 Ok((plain.unwrap_or(batch), Insertion { is_plain_insert: has_new_keys, ..insertion }))
             }
@@ -189,11 +192,12 @@ impl<'a> Binder<'a> {
     }
 
     /// Applies `ON CONFLICT`. `order` is that of the inserted rows, of which `DO NOTHING` keeps the first for each key.
+    /// The `awaited` columns get their values only afterwards, so nothing here may depend on them.
     fn on_conflict(
         &mut self,
         (id, mut rel, row): Batch,
         mut order: Vec<SortKey>,
-        (alias, numbered): (&str, &[usize]),
+        (alias, awaited): (&str, &[usize]),
         conflict: &ast::OnConflict,
     ) -> Result<Batch> {
         let table = &self.context.catalog.tables[&id];
@@ -218,15 +222,21 @@ impl<'a> Binder<'a> {
             return Ok((id, rel, row));
         }
         if does_nothing {
-            order.insert(0, ascending(not(is_invalid(table, &row, numbered))));
+            order.insert(0, ascending(not(is_invalid(table, &row, awaited))));
             let first = TopN::first(key.iter().map(|at| row[*at].clone()).collect(), order);
             rel = rel.then(Op::TopN(first), Vec::new());
         }
-        let (new, existing) = (self.context.name_spelled(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
+        let (mut new, existing) =
+            (self.context.name_spelled(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
+        // Equal values may share a variable, and each of these needs its own.
+        let own = Vec::from_iter(awaited.iter().map(|at| (self.context.var(new[*at].ty), new[*at].expr())));
+        awaited.iter().zip(&own).for_each(|(at, (var, _))| new[*at] = *var);
+        let unknown = Ids::from_iter(own.iter().map(|(var, _)| var.id));
+        let rel = rel.map(own);
         let (old, mut changed) = (existing.rel.columns(), existing.outputs);
         let on = key.iter().map(|at| compare(new[*at].expr(), Comparison::Eq, old[*at].expr())).collect();
         // As in PostgreSQL, an invalid row fails the statement even if it meets another. So it is passed on as it is.
-        let is_invalid = is_invalid(table, &Vec::from_iter(new.iter().map(|it| it.expr())), numbered);
+        let is_invalid = is_invalid(table, &Vec::from_iter(new.iter().map(|it| it.expr())), awaited);
         let (mut rel, is_new) =
             (rel.join(JoinKind::Left, existing.rel, on), or(vec![is_null(old[key[0]].expr()), is_invalid]));
         let scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
@@ -244,6 +254,11 @@ impl<'a> Binder<'a> {
                 binder.assign_all(&update.assignments, table, &mut changed, &new)?;
                 binder.context.met_sooner(before, after);
             }
+            // A column that is set to its own new number gets that as a new row's does.
+            let computed = changed.iter().zip(&new).filter(|(value, new)| **value != new.expr()).map(|it| it.0);
+            let reads_unknown = computed.chain([&is_changed]).any(|value| reads_any(value, &unknown))
+                || binder.level().attachments.iter().any(|subquery| !subquery.free().is_disjoint(&unknown));
+            refuse(reads_unknown, "computing anything from a generated id through excluded")?;
             binder.context.spell_row(table, &mut changed);
             if let Some(at) = table.version_column {
                 is_changed = if_else(is_changed, is_not_older(&changed[at], old[at].expr()), boolean(false));
@@ -409,11 +424,18 @@ fn is_not_older(new: &Expr, old: Expr) -> Expr {
     crate::rel::exprs::coalesce(compare(new.clone(), Comparison::GtEq, old), boolean(true))
 }
 
-/// Whether a row breaks a `NOT NULL` or a check of its table. Its `numbered` columns have no values yet.
-fn is_invalid(table: &Table, row: &[Expr], numbered: &[usize]) -> Expr {
+/// The `numbered` columns, and those that are generated from them.
+fn awaiting_numbers(table: &Table, numbered: &[usize]) -> Vec<usize> {
+    let generated = table.constraints.generated.iter().filter(|(_, it)| numbered.iter().any(|at| it.reads(*at)));
+    numbered.iter().chain(generated.map(|(at, _)| at)).copied().collect()
+}
+
+/// Whether a row is sure to break a `NOT NULL` or a check of its table. Its `awaited` columns have no values yet.
+fn is_invalid(table: &Table, row: &[Expr], awaited: &[usize]) -> Expr {
     let breaks = |check: &Formula| same(check.expr.substitute(&|column, _| row[column].clone()), boolean(false));
-    let missing = table.required.iter().filter(|at| !numbered.contains(at)).map(|at| is_null(row[*at].clone()));
-    or(missing.chain(table.constraints.checks.values().map(breaks)).collect())
+    let missing = table.required.iter().filter(|at| !awaited.contains(at)).map(|at| is_null(row[*at].clone()));
+    let checks = table.constraints.checks.values().filter(|check| !awaited.iter().any(|at| check.reads(*at)));
+    or(missing.chain(checks.map(breaks)).collect())
 }
 
 fn is_default(value: &ast::Expr) -> bool {
