@@ -29,5 +29,7 @@ Each of these was compared with PostgreSQL 15, or with the clients' own records,
 - About 24,000 random queries and 400 live ones over twelve indexes: on new stores, on one from format 4, within transactions, and while workers and the coordinator were killed.
 - About 4,700 random pipelines and scripts with errors and savepoints. They differed only where PostgreSQL fails a constant `10 / 0` that no row reaches.
 - Producers, `COPY`, `FOR UPDATE` and upserts beside changes of columns, through seven kills.
+- 3,256 queries and deletes over 120,000 skewed rows and tables of 400 batches, and 128 `COPY`s with repeated keys of eight types.
+- Policies, a webhook and open screens through each kind of migration.
 
 A cancel that meets a pipeline's commit gives 40003 in reply to its `Sync`. That is true, but psycopg then can't leave its pipeline mode, and needs a new connection.
