@@ -103,12 +103,16 @@ def start_with_wrong_clocks_expires_rows():
         return found != wanted or not until(lambda: c.status()["state"] == "healthy", PATIENCE), f"{found}, {c.status()['problems']}"
 
 
-@bug
-def teams_made_at_wrong_time_lose_rows():
+def split_at_wrong_time(saves_only_jobs):
     """Teams are split off while the time is wrong. Their views must be whole once they have been resumed."""
-    with Cluster(workers=2, flags={"gateway": ["--teams-from=6"], "coordinator": ["--no-twins"]}) as c:
+    flags = {"gateway": ["--teams-from=6"], "coordinator": ["--no-twins", *["--checkpoint-interval=1h"] * saves_only_jobs]}
+    with Cluster(workers=1 if saves_only_jobs else 2, flags=flags) as c:
         c.run(JOBS)
         c.run(f"INSERT INTO jobs VALUES (1, '{in_days(7)}')")
+        if saves_only_jobs:
+            c.run("TABLE jobs")
+            c.add("worker", "w2")  # A join takes a checkpoint.
+            assert c.settles(PATIENCE), c.status()
 
         def load():
             for table in "tu":
@@ -129,8 +133,20 @@ def teams_made_at_wrong_time_lose_rows():
         stopped = c.status()["stopped_views"]
         for view in stopped:
             c.run(f"ALTER MATERIALIZED VIEW {view} RESUME", timeout=PATIENCE)
-        counts = [c.run(f"TABLE of_{table}", timeout=PATIENCE)[0][0] for table in ("t", "u", "jobs")]
-        return counts != [100_000, 100_000, 1], f"the counts are {counts}, after {stopped} were resumed"
+        counts = [c.run(f"TABLE of_{table}", timeout=PATIENCE) for table in ("t", "u", "jobs")]
+        return counts != [[[100_000]], [[100_000]], [[1]]], f"the counts are {counts}, after {stopped} were resumed"
+
+
+@bug
+def teams_made_at_wrong_time_lose_rows():
+    """Whether a checkpoint from before the leap has the views is left to chance."""
+    return split_at_wrong_time(saves_only_jobs=False)
+
+
+@bug
+def teams_made_at_wrong_time_lose_unsaved_view():
+    """The checkpoint from before the leap has a row that the view over a retention joins, but not the view."""
+    return split_at_wrong_time(saves_only_jobs=True)
 
 
 def claim_hidden_key(are_clocks_right):

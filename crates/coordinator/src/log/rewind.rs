@@ -231,6 +231,7 @@ impl Replay {
             old.is_some_and(|old| (old.altered, old.history) != (new.altered, new.history))
         });
         self.tables.extend(seal.work.inputs.iter().map(|input| input.table));
+        let (saved, keep) = (self.ledger.saved_views(), self.ledger.keep.clone());
         self.apply(entry, Record::Seal(seal));
         for team in &splits {
             // It runs all the epochs before under this catalog, which may have lost some of their tables.
@@ -238,7 +239,13 @@ impl Replay {
             let replica = self.ledger.replicas.0.get_mut(&Replica::of(team)).expect("the catalog has opened it");
             replica.ignored.entry(old.work.catalog.version).or_default().extend(dropped);
         }
-        halting.iter().chain(&splits).for_each(|team| self.halt(team));
+        if !halting.is_empty() || !splits.is_empty() {
+            // The ledger has taken these teams' checkpoints to hold their views, which they may never have done. What it
+            // keeps must follow from the seal and the stops together.
+            halting.iter().chain(&splits).for_each(|team| self.stop_views(team));
+            self.ledger.keep = keep;
+            self.ledger.keep_unsaved_views(&saved);
+        }
     }
 
     /// An epoch with its right time, and all that follows from that.
@@ -293,9 +300,15 @@ impl Replay {
         spoiled
     }
 
-    /// Stops every view that the team has or will have, from its checkpoint on.
+    /// Stops the team's views, and keeps its checkpoint for those that it holds.
     fn halt(&mut self, team: &TeamId) {
         let saved = self.ledger.saved_views();
+        self.stop_views(team);
+        self.ledger.keep_unsaved_views(&saved);
+    }
+
+    /// Stops every view that the team has or will have, from its checkpoint on.
+    fn stop_views(&mut self, team: &TeamId) {
         let Some(replica) = self.ledger.replicas.0.get_mut(&Replica::of(team)) else { return };
         self.halted.insert(team.clone());
         let members = Arc::make_mut(&mut replica.members);
@@ -306,7 +319,6 @@ impl Replay {
         }
         members.stopped = stops.into_values().collect();
         members.stopped_since = members.stopped_since.of_tables(&members.stopped_tables);
-        self.ledger.keep_unsaved_views(&saved);
     }
 
     fn finish(mut self, newest: &Ledger) -> Ledger {

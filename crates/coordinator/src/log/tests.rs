@@ -610,6 +610,24 @@ async fn retired_markers_fill_directory() {
     assert_eq!(writer.log.load().await.as_ref(), Ok(&writer.ledger));
 }
 
+/// The rules of a team that has only these views.
+fn rules_with(team: &TeamId, forgetful: Vec<Forgetful>) -> TeamRules {
+    TeamRules {
+        name: team.clone(),
+        settings: Default::default(),
+        views: forgetful.iter().map(|view| view.view).collect(),
+        versions: Default::default(),
+        ignored: Default::default(),
+        starting_share: None,
+        may_skip: false,
+        owed_to_sinks: Default::default(),
+        for_events: Default::default(),
+        outlasting: Default::default(),
+        replicates: false,
+        forgetful,
+    }
+}
+
 /// A leader whose default team has one view over the table, which has a retention of two epochs.
 struct Keeping(Writer);
 
@@ -626,22 +644,7 @@ impl Keeping {
     }
 
     async fn set_views(&mut self, forgetful: Vec<Forgetful>) {
-        let (name, views) = (TeamId::default(), forgetful.iter().map(|view| view.view).collect());
-        let (settings, versions) = Default::default();
-        let rules = TeamRules {
-            name,
-            settings,
-            views,
-            versions,
-            ignored: Default::default(),
-            starting_share: None,
-            may_skip: false,
-            owed_to_sinks: Default::default(),
-            for_events: Default::default(),
-            outlasting: Default::default(),
-            replicates: false,
-            forgetful,
-        };
+        let rules = rules_with(&TeamId::default(), forgetful);
         let extent = self.0.segment(self.0.ledger.sealed().epoch).await;
         let seal = Seal { teams: Some(vec![rules]), ..self.0.next_seal(extent) };
         self.0.append(vec![Record::Seal(seal)]).await.unwrap();

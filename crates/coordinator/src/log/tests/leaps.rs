@@ -88,3 +88,57 @@ async fn the_time_is_set_only_back_and_only_to_after_a_pin() {
     assert!(matches!(rewind(&writer.log, &writer.ledger, at(50)).await, Err(BackupError::Unpinned(_))));
     assert!(matches!(rewind(&writer.log, &writer.ledger, at(2 * DAY)).await, Err(BackupError::NotAhead)));
 }
+
+impl Writer {
+    /// Seals the next version of the catalog, in which these teams serve one forgetful view, each since some version.
+    async fn define(&mut self, teams: &[(&TeamId, Option<u64>)]) {
+        let (view, extent) = (Keeping::VIEW, self.segment(self.ledger.sealed().epoch).await);
+        let rules = teams.iter().map(|(team, since)| {
+            let forgetful = since.map(CatalogVersion).map(|since| Forgetful {
+                view,
+                origin: view,
+                since,
+                logged: vec![TABLE],
+                ..Forgetful::default()
+            });
+            rules_with(team, forgetful.into_iter().collect())
+        });
+        let mut seal = Seal { teams: Some(rules.collect()), ..self.next_seal(extent) };
+        let work = Arc::make_mut(&mut seal.work);
+        (work.time, work.leaps) = (self.ledger.sealed().time + Duration::from_secs(1), self.ledger.leaps.clone());
+        (work.catalog.version, work.catalog.since) = (work.catalog.version.next(), work.epoch);
+        self.append(vec![Record::Seal(seal)]).await.unwrap();
+    }
+
+    /// Logs a checkpoint of the default team that has all views.
+    async fn save_views(&mut self) {
+        let (epoch, catalog) = (self.ledger.sealed().epoch, self.ledger.sealed().catalog);
+        let checkpoint = Checkpoint { epoch, catalog, built: catalog.version, ..Checkpoint::default() };
+        let record = Record::Replica(Replica::default(), ReplicaRecord::Checkpoint(checkpoint.into()));
+        self.append(vec![record]).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_that_was_split_off_at_a_wrong_time_is_resumed_only_from_a_checkpoint_that_has_it() {
+    let (first, split) = (TeamId::default(), TeamId::numbered(TeamId::default().pool(), 1));
+    for (is_saved, is_handed_over) in [(false, false), (false, true), (true, true)] {
+        let (mut writer, mut collector) = running().await;
+        writer.define(&[(&first, Some(1))]).await;
+        if is_saved {
+            writer.save_views().await;
+        }
+        let pinned = Arc::clone(writer.ledger.default_replica().checkpoint);
+        writer.tick(&mut collector, DAY, 0).await;
+        writer.define(&[(&first, Some(1))]).await;
+        writer.save_views().await;
+        writer.define(&[(&first, Some(1)), (&split, Some(3))]).await;
+        if is_handed_over {
+            writer.define(&[(&first, None), (&split, Some(3))]).await;
+        }
+        let ledger = rewind(&writer.log, &writer.ledger, at(200)).await.unwrap();
+        assert!(ledger.replica(&Replica::of(&split)).members.has_stopped(Keeping::VIEW));
+        let kept = Vec::from_iter(ledger.keep.iter().map(|it| it.state.as_ref().map(|it| (&it.team, it.catalog))));
+        assert_eq!(kept, [is_saved.then_some((&first, pinned.catalog))]);
+    }
+}
