@@ -6,7 +6,7 @@ use freshet_dataflow::local::Local;
 use freshet_plan::Value;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
-use freshet_scalar::calendar::MINUTE;
+use freshet_scalar::calendar::{INFINITY, MINUTE};
 
 use crate::Sql;
 
@@ -84,4 +84,36 @@ fn a_span_that_reaches_past_the_last_time_is_no_error() {
     local.insert("t", &[[1, now, i32::MAX.into()], [2, now, (-i32::MAX).into()], [3, now, 1]]);
     local.settle();
     assert_eq!(local.select("v"), Ok(vec![vec![1], vec![3]]));
+}
+
+/// The epoch of an infinite time is an error, and so is the product for the second row.
+#[test]
+fn a_guard_keeps_a_row_from_a_term_that_fails_for_it() {
+    let age = "extract(epoch FROM now()) - extract(epoch FROM at)";
+    let conditions = [
+        format!("CASE WHEN isfinite(at) THEN {age} < 3600 END"),
+        format!("NOT (NOT isfinite(at) OR {age} >= 3600)"),
+        format!("at <= now() AND {age} < 3600"),
+        "CASE WHEN isfinite(at) THEN extract(epoch FROM at) > extract(epoch FROM now()) - 3600 END".into(),
+        "CASE WHEN isfinite(at) THEN extract(epoch FROM coalesce(at, now())) > extract(epoch FROM now()) - 3600 END"
+            .into(),
+        "CASE WHEN id = 1 THEN extract(epoch FROM now()) * 1000 - seconds * 1000 < 3600000 END".into(),
+    ];
+    let unguarded = format!("CASE WHEN id > 0 THEN {age} < 3600 END");
+    let mut local = Local::new(2, 0);
+    local.define("CREATE TABLE t (id INT PRIMARY KEY, at TIMESTAMPTZ, seconds BIGINT)");
+    local.define(&format!("CREATE MATERIALIZED VIEW unguarded AS SELECT id FROM t WHERE {unguarded}"));
+    for (n, condition) in conditions.iter().enumerate() {
+        local.define(&format!("CREATE MATERIALIZED VIEW v{n} AS SELECT id FROM t WHERE {condition}"));
+    }
+    let start = local.time().0 - MINUTE;
+    local.insert("t", &[[1, start, start / 1_000_000], [2, INFINITY, i64::MAX]]);
+    for expected in [vec![vec![1]], vec![]] {
+        local.settle();
+        for (n, condition) in conditions.iter().enumerate() {
+            assert_eq!(local.select(&format!("v{n}")), Ok(expected.clone()), "{condition}");
+        }
+        assert!(local.select("unguarded").is_err());
+        local.pass_time(Duration::from_secs(2 * 3600));
+    }
 }

@@ -9,10 +9,13 @@
 //!
 //! No step rounds. A sum that would have overflowed as it was written may give the exact answer instead, but no new sum fails.
 
+use std::collections::BTreeSet;
+
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_scalar::calendar::{INFINITY, NEGATIVE_INFINITY};
-use freshet_scalar::{fold, original};
+use freshet_scalar::{can_fail, fold, original};
 
+use super::moving::{is_guarded, unshifted};
 use super::solving::{Term, solved_sum};
 use crate::rel::Ids;
 use crate::rel::exprs::{
@@ -20,20 +23,50 @@ use crate::rel::exprs::{
     replace,
 };
 
-/// Solves each comparison in a condition over the columns of a `row` and that of `now`.
-pub fn solve_for_now(condition: &Expr, row: &Ids, now: &Ids) -> Expr {
-    replace(condition, &mut |part| {
-        let ExprKind::Call(Function::Compare(comparison), sides) = &part.kind else { return None };
-        if !reads_any(part, row) || !reads_any(part, now) || as_across(part, row, now).is_some() {
-            return None;
-        }
-        let solved = match sides[0].ty {
-            Type::Timestamp | Type::TimestampTz | Type::Interval => solved_times(sides, *comparison, row, now),
-            ty if is_exact(ty) => solved_sum(sides, *comparison, row, is_exact, |_| true),
-            _ => None,
+/// Solves the comparisons in a join's conjuncts over the columns of a `row` and that of `now`.
+pub fn solve_for_now(conjuncts: &[Expr], row: &Ids, now: &Ids) -> Vec<Expr> {
+    let is_unguarded = |part: &Expr| {
+        let fallible = fallible_parts(part, row);
+        let fails_alike = |other: &Expr| {
+            matches!(other.kind, ExprKind::Call(Function::Compare(_), _)) && fallible_parts(other, row) == fallible
         };
-        solved.filter(|solved| as_across(solved, row, now).is_some()).or_else(|| by_cases(part, row, now))
-    })
+        conjuncts.contains(part) && conjuncts.iter().all(fails_alike)
+    };
+    let solve = |conjunct: &Expr| {
+        replace(conjunct, &mut |part| match solved(part, row, now) {
+            Some(solved) if is_unguarded(part) => Some(solved),
+            Some(solved) => Some(replace(&solved, &mut |part| failing_in_place(part, row, now))),
+            None => failing_in_place(part, row, now).filter(|_| is_guarded(part, conjunct, false)),
+        })
+    };
+    conjuncts.iter().map(solve).collect()
+}
+
+/// The join sorts all rows by their side of a comparison. If that can fail, this leaves the error to the rows that reach it.
+fn failing_in_place(expr: &Expr, row: &Ids, now: &Ids) -> Option<Expr> {
+    let (own, comparison, bound) = as_across(expr, row, now).filter(|(own, ..)| can_fail(unshifted(own)))?;
+    Some(if_else(is_null(own.clone()), null(Type::Bool), compare(or_null(own.clone()), comparison, bound.clone())))
+}
+
+/// The largest parts of an expression that read only the row, and can fail.
+fn fallible_parts<'a>(expr: &'a Expr, row: &Ids) -> BTreeSet<&'a Expr> {
+    match is_over(expr, row) {
+        true => can_fail(expr).then_some(expr).into_iter().collect(),
+        false => args(expr).iter().flat_map(|arg| fallible_parts(arg, row)).collect(),
+    }
+}
+
+fn solved(expr: &Expr, row: &Ids, now: &Ids) -> Option<Expr> {
+    let ExprKind::Call(Function::Compare(comparison), sides) = &expr.kind else { return None };
+    if !reads_any(expr, row) || !reads_any(expr, now) || as_across(expr, row, now).is_some() {
+        return None;
+    }
+    let solved = match sides[0].ty {
+        Type::Timestamp | Type::TimestampTz | Type::Interval => solved_times(sides, *comparison, row, now),
+        ty if is_exact(ty) => solved_sum(sides, *comparison, row, is_exact, |_| true),
+        _ => None,
+    };
+    solved.filter(|solved| as_across(solved, row, now).is_some()).or_else(|| by_cases(expr, row, now))
 }
 
 fn is_exact(ty: Type) -> bool {

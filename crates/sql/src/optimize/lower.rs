@@ -136,7 +136,7 @@ impl Lowered {
             separated.flat_map(|it| it.conjuncts().into_iter().cloned().collect::<Vec<_>>()).collect();
         let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
         if is_filter && right.plan.op == Op::Now {
-            on = on.iter().map(|conjunct| solve_for_now(conjunct, &left_ids, &ids_of(&right.plan))).collect();
+            on = solve_for_now(&on, &left_ids, &ids_of(&right.plan));
             right.plan = project(right.plan, extract_bounds(&mut on, width));
         }
 

@@ -89,7 +89,7 @@ fn is_tame_throughout(condition: &Expr) -> bool {
 }
 
 /// A term without the constant that is added to it. A join orders its rows by that.
-fn unshifted(term: &Expr) -> &Expr {
+pub fn unshifted(term: &Expr) -> &Expr {
     match (&term.kind, args(term)) {
         (ExprKind::Call(Function::Add | Function::Subtract, _), [base, shift]) if shift.columns().is_empty() => {
             unshifted(base)
@@ -176,7 +176,7 @@ pub fn can_overflow(expr: &Expr) -> bool {
 }
 
 /// Whether `part` occurs in `expr` in a place that only some rows reach, or whose errors are caught.
-fn is_guarded(part: &Expr, expr: &Expr, is_inside_guard: bool) -> bool {
+pub fn is_guarded(part: &Expr, expr: &Expr, is_inside_guard: bool) -> bool {
     let first_guarded = match &expr.kind {
         _ if expr == part => return is_inside_guard,
         ExprKind::Call(Function::OrNull | Function::Catch, _) => 0,
