@@ -1143,3 +1143,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
 - [5240](5240-one-planner-places-the-work.md) One planner places the work
 - [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
+- [5365](5365-a-solved-comparison-lost-its-guard.md) A comparison that was solved for `now()` lost its guard
