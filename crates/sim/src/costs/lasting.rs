@@ -102,6 +102,8 @@ pub struct LastingDrill {
     setup: Setup,
     /// So many workers are started once the fault has begun.
     joiners: usize,
+    /// A fault of the store strikes at most so many machines. On several, it may be the store's own, and takes longer to judge.
+    storeless_machines: usize,
 }
 
 impl LastingDrill {
@@ -110,23 +112,29 @@ impl LastingDrill {
 
     /// It strikes one of the teams of 24 workers that is on as few machines as any.
     pub fn of_team(fault: MachineFault) -> LastingDrill {
-        LastingDrill { fault, setup: LastingDrill::LIGHT, joiners: 0 }
+        LastingDrill { fault, setup: LastingDrill::LIGHT, joiners: 0, storeless_machines: 1 }
+    }
+
+    /// The same, and a fault of the store strikes all of that team's machines too.
+    pub fn of_whole_team(fault: MachineFault) -> LastingDrill {
+        LastingDrill { storeless_machines: usize::MAX, ..LastingDrill::of_team(fault) }
     }
 
     /// The same, with twins. It strikes a twin A, which sinks depend on.
     pub fn of_twin(fault: MachineFault) -> LastingDrill {
-        LastingDrill { fault, setup: Setup { may_have_twins: true, ..LastingDrill::LIGHT }, joiners: 0 }
+        LastingDrill { setup: Setup { may_have_twins: true, ..LastingDrill::LIGHT }, ..LastingDrill::of_team(fault) }
     }
 
     /// It strikes the one machine of a pool other than the default one.
     pub fn of_side_pool(fault: MachineFault) -> LastingDrill {
         let setup = Setup { cores: 4, cores_per_machine: 2, has_side_pool: true, ..LastingDrill::LIGHT };
-        LastingDrill { fault, setup, joiners: 0 }
+        LastingDrill { setup, ..LastingDrill::of_team(fault) }
     }
 
     /// It strikes the cluster's only machine, and then another is started.
     pub fn of_only_machine(fault: MachineFault) -> LastingDrill {
-        LastingDrill { fault, setup: Setup { cores: 2, cores_per_machine: 2, ..LastingDrill::LIGHT }, joiners: 2 }
+        let setup = Setup { cores: 2, cores_per_machine: 2, ..LastingDrill::LIGHT };
+        LastingDrill { setup, joiners: 2, ..LastingDrill::of_team(fault) }
     }
 
     /// The cluster must be well from `allowance` after the fault's beginning on, and take all workers back after its end.
@@ -169,15 +177,15 @@ impl LastingDrill {
         let is_candidate = |replica: &Replica| {
             *replica == Replica::of(&replica.team) && (replica.team.pool() == SIDE_POOL) == self.setup.has_side_pool
         };
+        let is_of_store = matches!(self.fault, StoreHangs | StoreRefusesWrites | ReadsAreDamaged);
+        let machines_max = if is_of_store { self.storeless_machines } else { usize::MAX };
         let hosts_around = |members: &[Name]| {
             let has_member = |hosts: &BTreeSet<Host>| names(world, hosts).iter().any(|name| members.contains(name));
-            BTreeSet::from_iter(world.machines().into_iter().filter(has_member).flatten())
+            BTreeSet::from_iter(world.machines().into_iter().filter(has_member).take(machines_max).flatten())
         };
         let candidates = placements.iter().filter(|(replica, _)| is_candidate(replica));
-        // A team is spread over machines, and a fault of the store on several of them may be the store's own.
-        let is_of_store = matches!(self.fault, StoreHangs | StoreRefusesWrites | ReadsAreDamaged);
         candidates
-            .map(|(_, placement)| hosts_around(&placement.names[..if is_of_store { 1 } else { placement.names.len() }]))
+            .map(|(_, placement)| hosts_around(&placement.names))
             .min_by_key(BTreeSet::len)
             .expect("there is a team")
     }

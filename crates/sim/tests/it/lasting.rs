@@ -53,3 +53,20 @@ fn a_team_whose_machine_is_gone_or_cut_off_gets_other_workers() {
         assert_well_within(5, LastingDrill::of_team(fault));
     }
 }
+
+/// The store itself may be at fault, so the verdict takes 15 s. The producers must then send all that has waited meanwhile.
+#[test]
+fn a_team_whose_several_machines_lack_the_store_gets_other_workers() {
+    assert_well_within(30, LastingDrill::of_whole_team(MachineFault::StoreHangs));
+    assert_well_within(23, LastingDrill::of_whole_team(MachineFault::StoreRefusesWrites));
+}
+
+#[test]
+fn new_workers_replace_a_whole_team_whose_writes_are_refused() {
+    assert_well_within(11, LastingDrill::of_only_machine(MachineFault::StoreRefusesWrites));
+}
+
+#[test]
+fn new_workers_replace_a_whole_team_that_damages_what_it_reads() {
+    assert_well_within(6, LastingDrill::of_only_machine(MachineFault::ReadsAreDamaged));
+}
