@@ -65,6 +65,11 @@ impl<'a> Binder<'a> {
     /// The value of a call, unless no SQL function has its name.
     pub(super) fn sql_function(&mut self, call: &ast::Function) -> Result<Option<Expr>> {
         let FunctionArguments::List(list) = &call.args else { return Ok(None) };
+        let is_it = |other: &ast::Expr| matches!(other, ast::Expr::Function(other) if other == call);
+        if let Some((_, known)) = self.level().subqueries.iter().find(|(other, _)| is_it(other)) {
+            return Ok(Some(known.clone()));
+        }
+        let attachments = self.level().attachments.len();
         let Some((function, args)) = self.resolve_call(&call.name, &list.args)? else { return Ok(None) };
         let is_plain = call.over.is_none() && call.filter.is_none() && call.within_group.is_empty();
         Condition::WRONG_OBJECT_TYPE.unless(
@@ -75,7 +80,12 @@ impl<'a> Binder<'a> {
             return Err(Error::unsupported(format_args!("calling {} outside FROM", function.name))
                 .hint("It returns rows. Write it in FROM, where it may read the tables before it."));
         };
-        self.value_of_call(function, args, ty).map(Some)
+        let value = self.value_of_call(function, args, ty)?;
+        // A call that has become a subquery is remembered as one, so that `GROUP BY` and `ORDER BY` can repeat it.
+        if self.level().clause == Clause::Output && self.level().attachments.len() > attachments && !self.is_trying {
+            self.level().subqueries.push((ast::Expr::Function(call.clone()), value.clone()));
+        }
+        Ok(Some(value))
     }
 
     /// The rows of an item of `FROM`, if it calls a SQL function. `before` has the columns that its arguments may read.

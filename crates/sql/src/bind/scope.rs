@@ -179,10 +179,13 @@ impl Binder<'_> {
                 _ => {}
             }
         }
-        self.argument(table, name).ok_or_else(|| match table {
+        let argument = self.argument(table, name).ok_or_else(|| match table {
             Some(table) => no_such_table(table),
             None => no_such_column(name, scopes().flat_map(|scope| scope.all(None))),
-        })
+        })?;
+        // A function's parameters are like the columns of a query around its body.
+        self.outer_names.borrow_mut().extend(table.is_none().then(|| (name.to_owned(), self.levels.len())));
+        Ok(argument)
     }
 
     /// The table that a bare name refers to, unless a column has that name.

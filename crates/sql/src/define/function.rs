@@ -80,8 +80,13 @@ impl Definer<'_> {
         let Some((id, old)) = old else {
             let id = self.next_id();
             self.catalog.functions.all.insert(id, function);
-            self.redefine_policies_calling(id);
-            return Ok(true);
+            // A policy is bound for each reader, so it would go over to an overload that fits better.
+            return match self.policies_calling(&[id].into()).first() {
+                Some((_, policy)) => Err(Condition::AMBIGUOUS_FUNCTION
+                    .error(format!("policy \"{policy}\" would call this overload of {own_name} in place of another"))
+                    .hint("In the policy, first cast the arguments to the types of the one that is meant.")),
+                None => Ok(true),
+            };
         };
         let means_the_same = |it: BoundFunction| (&it.called, &it.reads) == (&bound.called, &bound.reads);
         if old == (SqlFunction { next_id: old.next_id, ..function.clone() })
@@ -111,7 +116,32 @@ impl Definer<'_> {
         (binder.search_path, binder.written_at) = (path.clone(), function.next_id);
         binder.check_function(function)?;
         let (mentions, inlining) = (std::mem::take(&mut binder.mentions), std::mem::take(&mut binder.inlining));
-        Ok(BoundFunction { mentions, called: inlining.called, searched: inlining.searched, reads: binder.into_reads() })
+        let (called, searched, outer_names) = (inlining.called, inlining.searched, binder.outer_names.take());
+        Ok(BoundFunction { mentions, called, searched, outer_names, reads: binder.into_reads() })
+    }
+
+    /// What the bare names mean in the bodies that read a relation.
+    pub(super) fn meanings_in_functions(&self) -> Vec<Meanings> {
+        let of = |(id, function): (&u32, &SqlFunction)| {
+            let bound = self.bind_function(function, &SearchPath::default()).ok().filter(|it| !it.reads.is_empty())?;
+            Some(Meanings { id: *id, outer_names: bound.outer_names })
+        };
+        self.catalog.functions.all.iter().filter_map(of).collect()
+    }
+
+    /// Fails if a column has come to hide a parameter or an outer column in a body, or has ceased to.
+    pub(super) fn check_meanings_in_functions(&self, before: &[Meanings]) -> Result<()> {
+        for Meanings { id, outer_names } in before.iter().filter(|it| !self.replaced_functions.contains(&it.id)) {
+            if let Some(function) = self.catalog.functions.all.get(id)
+                && let Ok(bound) = self.bind_function(function, &SearchPath::default())
+                && let Some(name) = super::replace::name_with_other_meaning(outer_names, &bound.outer_names)
+            {
+                return Err(Condition::AMBIGUOUS_COLUMN
+                    .error(format!("\"{name}\" would come to mean something else in function {}", function.name))
+                    .hint("Replace the function first, and put the name of its table or of the function before that name."));
+            }
+        }
+        Ok(())
     }
 
     /// A SQL function takes all calls of its name, so a builtin of that name would be lost to the views that call it.
@@ -257,7 +287,14 @@ struct BoundFunction {
     mentions: Vec<crate::bind::Mention>,
     called: BTreeSet<u32>,
     searched: Vec<(Span, String)>,
+    outer_names: Vec<(String, usize)>,
     reads: Vec<Relation>,
+}
+
+/// A function's number, and the bare names in its body that mean a parameter or a column of an outer query.
+pub(super) struct Meanings {
+    id: u32,
+    outer_names: Vec<(String, usize)>,
 }
 
 /// The SQL with a schema before each of these names of functions, so that it means the same on any search path.

@@ -178,6 +178,7 @@ impl<'a> Definer<'a> {
                 || !self.catalog.vacated_names.is_empty()
                 || !statements.iter().all(Statement::only_creates);
             let (before, mut has_changed) = ((forgets && may_take_name).then(|| self.catalog.clone()), false);
+            let meanings = if may_take_name { self.meanings_in_functions() } else { Vec::new() };
             for statement in statements {
                 has_changed |= self.apply_alone(statement)?;
                 self.keep_originals();
@@ -187,6 +188,7 @@ impl<'a> Definer<'a> {
                 "RESUME CASCADE can't be sent with other DDL, and neither can RESUME of a view that is behind in its fork",
             )?;
             self.check_policies()?;
+            self.check_meanings_in_functions(&meanings)?;
             self.check_no_new_view_reads_resumed_table()?;
             self.forget_what_is_gone();
             if let Some(before) = before {

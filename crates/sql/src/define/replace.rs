@@ -90,9 +90,7 @@ impl Definer<'_> {
             return Ok(());
         }
         let bound = self.bind_again(id, old.materialized.is_some()).map_err(invalid)?;
-        let (before, after) = (&old.definition.outer_names, &bound.outer_names);
-        let count = |names: &[(String, usize)], name| names.iter().filter(|other| *other == name).count();
-        if let Some((name, _)) = before.iter().chain(after).find(|name| count(before, *name) != count(after, *name)) {
+        if let Some(name) = name_with_other_meaning(&old.definition.outer_names, &bound.outer_names) {
             let message = format!("\"{name}\" in its subquery would mean a column of another table");
             return Err(invalid(Condition::AMBIGUOUS_COLUMN.error(message)));
         }
@@ -192,4 +190,13 @@ impl Definer<'_> {
         }
         id
     }
+}
+
+/// A name that two bindings of one text have found at different depths, by their [`Definition::outer_names`].
+pub(super) fn name_with_other_meaning<'a>(
+    before: &'a [(String, usize)],
+    after: &'a [(String, usize)],
+) -> Option<&'a str> {
+    let count = |names: &[(String, usize)], name| names.iter().filter(|other| *other == name).count();
+    before.iter().chain(after).find(|name| count(before, *name) != count(after, *name)).map(|(name, _)| &name[..])
 }
