@@ -9,6 +9,8 @@ use super::lag::{DOUBT, Regrets, STRAIN_WITHOUT_LAG, TIDINESS_WORTH, TWINS_WORTH
 
 /// The strain of new twins is forecast from half as many workers and twice the store's load, so it is doubted more.
 const DOUBT_OF_TWINS: f64 = 1.25;
+/// The backlog of a move looks like load, so a forecast that is made meanwhile is doubted most.
+const DOUBT_WHILE_MOVING: f64 = 1.5;
 /// Twins are made while the state would take no more than this share of the memory of either.
 const TWINS_MEMORY_SHARE: f64 = 0.6;
 /// Twins also crowd the machines and the store, so this share of the friction is expected to be left without them.
@@ -26,13 +28,14 @@ pub fn choose(draft: &mut Draft, regrets: &mut Regrets) {
         return;
     };
     (draft.loads, draft.friction_share) = (loads, 1.0);
-    if peak_strain(draft) > STRAIN_WITHOUT_LAG {
+    // A home without workers has an endless strain, which says nothing of the loads.
+    if (STRAIN_WITHOUT_LAG..f64::INFINITY).contains(&peak_strain(draft)) && !survey.is_unused {
         draft.weights = draft.loads.clone();
     }
     let dealt = best_deal(draft);
     let chosen = fewer_twins(draft, &dealt, regrets).or_else(|| {
         let caused = lag_caused(survey, dealt.bytes_a_core_from(draft), peak_strain(&dealt));
-        let saved = if survey.is_moving { 0.0 } else { lag_saved(draft, &dealt) };
+        let saved = if survey.is_moving { lag_saved_beyond_doubt(draft, &dealt) } else { lag_saved(draft, &dealt) };
         regrets.deal.pays(survey.elapsed, saved, caused).then(|| explain_deal(draft, dealt))
     });
     if let Some(chosen) = chosen.or_else(|| more_twins(draft, regrets, is_free)) {
@@ -59,6 +62,12 @@ fn lag_saved(before: &Draft, after: &Draft) -> f64 {
     let (old, new) = (peak_strain(before), peak_strain(after));
     let forecast = if new < old { old.min(DOUBT * new) } else { new };
     lag(old) - lag(forecast) + TIDINESS_WORTH * (missing_workers(before) - missing_workers(after))
+}
+
+/// An overloaded team never ends the catching up that follows its last move, so a grave imbalance must count meanwhile.
+fn lag_saved_beyond_doubt(before: &Draft, after: &Draft) -> f64 {
+    let old = peak_strain(before);
+    if old.is_finite() { lag(old) - lag(DOUBT_WHILE_MOVING * peak_strain(after)) } else { 0.0 }
 }
 
 /// Hands one worker after another to the neediest home, and gives the step that has saved the most.

@@ -109,6 +109,30 @@ fn a_move_comes_the_sooner_the_more_it_saves_and_the_less_state_it_takes() {
 }
 
 #[test]
+fn only_a_grave_imbalance_is_mended_while_an_earlier_move_goes_on() {
+    let wait = |load| {
+        let mut bench = Bench::of_24();
+        bench.survey.is_moving = true;
+        bench.load(&[load, 3.0, 1.5]);
+        bench.seconds_until_move()
+    };
+    assert_eq!([wait(2.0), wait(6.0)], [None, Some(1)]);
+}
+
+#[test]
+fn a_plan_before_any_worker_has_come_leaves_later_teams_their_shares() {
+    let mut bench = Bench::new(0, 24, 1, &[]);
+    bench.survey.is_unused = true;
+    bench.run(2);
+    bench.survey.workers = (0..24).map(|number| worker(number, 24, 1)).collect();
+    bench.run(1);
+    bench.survey.is_unused = false;
+    bench.survey.teams.extend([team(1, Some(0.5)), team(2, Some(0.25))]);
+    bench.run(1);
+    assert_eq!(bench.sizes(), Bench::of_24().sizes());
+}
+
+#[test]
 fn a_team_that_is_behind_with_idle_members_gets_no_more_of_them() {
     let mut bench = Bench::of_24();
     bench.load(&[0.3, 1.2, 0.3]);
