@@ -1145,3 +1145,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
 - [5365](5365-a-solved-comparison-lost-its-guard.md) A comparison that was solved for `now()` lost its guard
 - [5380](5380-testing-functions-versions-and-maps.md) Testing functions, versions and maps
+- [5366](5366-a-forked-backfill-of-ranks-is-still-quadratic.md) A forked backfill of ranks is still quadratic
