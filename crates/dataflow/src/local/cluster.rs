@@ -21,7 +21,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::keep::Keep;
 use super::log::Log;
-use super::reload;
+use super::reload::{self, HeldNodes};
 use super::transcript::Call;
 use crate::engine::Started;
 use crate::{Dataflow, Sizes};
@@ -491,7 +491,7 @@ impl Cluster {
     }
 
     /// The member has been restarted with this layout, and has kept these vnodes.
-    fn compare_with_reload(&self, member: &mut Dataflow, mut layout: Layout, kept: &BTreeSet<Vnode>) {
+    fn compare_with_reload(&self, member: &mut Dataflow, held: HeldNodes, mut layout: Layout, kept: &BTreeSet<Vnode>) {
         let is_compared = |vnode: Vnode| kept.contains(&vnode) && self.owners[vnode.index()] == layout.me;
         let owners = Vnode::all().map(|vnode| Rank(if is_compared(vnode) { 0 } else { 1 }));
         (layout.owners, layout.me, layout.members) = (owners.collect(), Rank(0), 2);
@@ -499,7 +499,7 @@ impl Cluster {
         let mut reloaded = self.equip(Dataflow::new(1, self.budget));
         reloaded.restart(layout, &[]);
         load(&self.sections, &mut reloaded, vnodes.into_iter().map(|vnode| (vnode, 0)));
-        reload::assert_same_state(member, &mut reloaded, self.checkpoint);
+        reload::assert_same_state(member, held, &mut reloaded, self.checkpoint);
     }
 
     fn start(&mut self, log: &Log, members: Vec<Member>, owners: Owners) {
@@ -525,10 +525,11 @@ impl Cluster {
                 forked_for: Vec::new(),
                 built: if self.checkpoint.is_end() { log.epochs[at].ready() } else { log.epochs[at].built },
             };
+            let held = (self.least_size.is_some() && !keep.is_empty()).then(|| HeldNodes::of(&engine));
             engine.restart(layout.clone(), &keep);
             let kept = BTreeSet::from_iter(keep);
-            if self.least_size.is_some() && !kept.is_empty() {
-                self.compare_with_reload(&mut engine, layout, &kept);
+            if let Some(held) = held {
+                self.compare_with_reload(&mut engine, held, layout, &kept);
             }
             missing.push(&mine - &kept);
             self.preloads.push(&kept - &mine);

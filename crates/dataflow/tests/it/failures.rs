@@ -34,6 +34,31 @@ fn begin_replan(local: &mut Local, strategy: Strategy) {
     local.alter(begin).unwrap();
 }
 
+/// A checkpoint at the end of a replan still has the old plans' state. A survivor keeps that, but loads it for no other vnode.
+#[test]
+fn crashes_in_a_row_at_the_end_of_a_replan_change_no_answer() {
+    for seed in 0..8 {
+        let mut local = Local::maybe_spilling(3, seed);
+        local.define(
+            "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE sales (sale INT, shop INT);
+             CREATE MATERIALIZED VIEW by_rent AS SELECT rent, count(sale) FROM sales JOIN shops USING (shop) GROUP BY 1",
+        );
+        local.settle();
+        local.insert("shops", &Vec::from_iter((0..20).map(|shop| [shop, 0])));
+        local.insert("sales", &Vec::from_iter((0..200).map(|sale| [sale, sale % 20])));
+        local.seal();
+        for (rent, strategy) in [(1, Strategy::AlwaysKernel), (2, Strategy::NeverKernel)] {
+            begin_replan(&mut local, strategy);
+            local.settle();
+            local.checkpoint();
+            (0..3).for_each(|_| local.crash(3));
+            local.insert("shops", &Vec::from_iter((0..15).map(|shop| [shop, rent])));
+            local.seal();
+            assert_eq!(local.select("by_rent").unwrap(), [[0, 50], [rent, 150]]);
+        }
+    }
+}
+
 /// Begins a replan from a plan that sums the sales first to one that joins them all, for which the budget is too small.
 fn begin_costly_replan(seed: u64) -> Local {
     let mut local = Local::with_budget(1, seed, 256 << 10);
