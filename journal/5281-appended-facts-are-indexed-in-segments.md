@@ -32,4 +32,4 @@ On the large share, the records are 79 MB of facts, 56 of copies, 32 of segments
 - A search of spilled state reads a leaf from each segment, which is up to about twenty for a shard, where the bag read one key. That was not timed.
 - The first edit on a path that has had none files the waiting blocks of each shard that follows the key.
 - Referrers are still in a bag, with retractions. They cost about 1 µs an event with short epochs.
-- No test in CI lets a block of format 4 expire, since a recorded store would depend on the date. That was run once by hand, with 8af3d21d, two workers, edits on three paths and a window of a minute, and all answers were right.
+- How the blocks of format 4 are tested is in [5376](5376-old-blocks-after-an-upgrade.md).

@@ -1146,3 +1146,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5365](5365-a-solved-comparison-lost-its-guard.md) A comparison that was solved for `now()` lost its guard
 - [5380](5380-testing-functions-versions-and-maps.md) Testing functions, versions and maps
 - [5366](5366-a-forked-backfill-of-ranks-is-still-quadratic.md) A forked backfill of ranks is still quadratic
+- [5375](5375-a-rollback-that-differed-from-a-reload.md) A rollback that differed from a reload
+- [5376](5376-old-blocks-after-an-upgrade.md) A kernel's old blocks after an upgrade

@@ -1,6 +1,6 @@
 //! The stores that were recorded by killing a cluster, and what `freshet upgrade` does to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use object_store::ObjectStoreExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
@@ -112,6 +113,15 @@ impl Killed {
         Upgrade::prepare(self.store().to_str().unwrap(), &[], |_| cache).await
     }
 
+    /// Has the cluster go on with more steps than were recorded.
+    fn then(self, more: impl IntoIterator<Item = Value>) -> Killed {
+        let file = self.0.path().join("steps.json");
+        let mut steps: Vec<Value> = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+        steps.extend(more);
+        fs::write(file, json!(steps).to_string()).unwrap();
+        self
+    }
+
     /// Runs a cluster on the store, with any caches that the killed one left, and checks all its answers.
     async fn goes_on(&self, workers: usize) {
         let text = |path: &Path| path.display().to_string();
@@ -126,9 +136,37 @@ async fn format_4_goes_on_with_every_operator() {
     Killed::upgraded(4, "harbor").goes_on(2).await;
 }
 
+/// Drops the views that cover the scans of the turns 1 to 3 of `depot.py`. Their kernel forgets those blocks, which are in the
+/// index of format 4. Edits must then find all later scans, and no others.
+fn forget_oldest_scans() -> Vec<Value> {
+    let run = |sql: &str| json!({"do": "run", "sql": sql});
+    let list = |prefix: &str| Vec::from_iter((0..5).map(|n| format!("{prefix}_{n}"))).join(", ");
+    let panels = ["scans_name", "scans_hall", "scans_bay", "scans_rate"].map(list).join(", ");
+    // These read the same columns, or else the kernel would index its facts anew. They join it with the next catalog.
+    let rates = (0..5).map(|n| {
+        format!(
+            "CREATE MATERIALIZED VIEW rates_{n} AS SELECT rate, name, max(kilos * rate + hall + {n})
+             FROM scans JOIN bays b ON b.id = bay JOIN halls h ON h.id = hall GROUP BY 1, 2;"
+        )
+    });
+    let mut steps = vec![run(&String::from_iter(rates)), run("CREATE TABLE other (n INT)")];
+    steps.push(run(&format!("DROP MATERIALIZED VIEW handled, detoured, {panels}")));
+    for last_bay in [8, 1, 4] {
+        let scans = (1..=6000).filter(|n| n * n % 9 <= last_bay && n % 37 > 2);
+        let parcels = BTreeSet::from_iter(scans.flat_map(|n| (4..=6).map(move |turn| n + 3000 * turn)));
+        let (name, sql) = (format!("up to {last_bay}"), "SELECT name, measure::text FROM later_scans");
+        steps.extend([
+            run(&format!("DELETE FROM bays; INSERT INTO bays (id, hall) SELECT generate_series(0, {last_bay}), 0")),
+            run(&format!("UPDATE halls SET name = '{name}'")),
+            json!({"do": "check", "sql": sql, "rows": [[name, parcels.len().to_string()]], "eventually": false}),
+        ]);
+    }
+    steps
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn format_4_goes_on_with_its_teams_twins_forks_schemas_and_event_time() {
-    Killed::upgraded(4, "depot").goes_on(3).await;
+    Killed::upgraded(4, "depot").then(forget_oldest_scans()).goes_on(3).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
