@@ -29,7 +29,7 @@ A worker can't come to read such a node: `Lane::open` asserts, for each new circ
 
 ## More seeds
 
-Then 166 seeds of `stops`, 288 of `retentions` and 849 of nine other modes found nothing. Of 86 seeds of `geofences`, two differ from PostGIS, both on shapes that are not valid. They were left as they are.
+Then 166 seeds of `stops`, 288 of `retentions` and 849 of nine other modes found nothing. Of 86 seeds of `geofences`, two differ from PostGIS, both on shapes that are not valid. The manual allows that.
 
 - In 537523 a line of one repeated point lies on another shape. PostGIS says that they intersect with the arguments in one order, and not in the other. Freshet says so in both.
 - In 537528 a polygon of one repeated point lies on a line. Freshet says that they intersect, and PostGIS does not.
