@@ -1,6 +1,7 @@
 //! An engine's lanes, each behind a lock.
 
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use freshet_operators::lane_of;
 use freshet_plan::NodeId;
@@ -8,6 +9,9 @@ use freshet_protocol::{Owners, Rank, Vnode};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::lane::Lane;
+
+/// Most tasks that keep a lane locked end far sooner.
+const LOCKED_WAIT_MAX: Duration = Duration::from_millis(200);
 
 pub struct Lanes {
     /// One is empty only while [`AllLanes`] has it, which keeps it locked.
@@ -42,8 +46,19 @@ impl Lanes {
         (0..self.len()).map(|lane| self.lock(lane))
     }
 
+    /// It never keeps some lanes for long while it waits for another. A task that has locked that one may be waiting for its turn
+    /// in a stage that is short of memory, and the task whose turn it is may need one of the others.
     pub fn lock_all(&self) -> AllLanes<'_> {
-        let mut cells = Vec::from_iter(self.cells.iter().map(Mutex::lock));
+        let mut cells = Vec::new();
+        while let Some(cell) = self.cells.get(cells.len()) {
+            match cell.try_lock_for(LOCKED_WAIT_MAX) {
+                Some(cell) => cells.push(cell),
+                None => {
+                    cells.clear();
+                    drop(cell.lock());
+                }
+            }
+        }
         AllLanes { lanes: cells.iter_mut().filter_map(|cell| cell.take()).collect(), cells }
     }
 
@@ -55,7 +70,7 @@ impl Lanes {
                 return all;
             }
             drop(all);
-            std::thread::sleep(std::time::Duration::from_micros(100));
+            std::thread::sleep(Duration::from_micros(100));
         }
     }
 }
@@ -77,5 +92,25 @@ impl DerefMut for AllLanes<'_> {
 impl Drop for AllLanes<'_> {
     fn drop(&mut self) {
         self.cells.iter_mut().zip(self.lanes.drain(..)).for_each(|(cell, lane)| **cell = Some(lane));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_can_lock_its_lane_while_an_answer_waits_for_another() {
+        let lanes = Lanes::new(vec![Lane::default(), Lane::default()]);
+        std::thread::scope(|scope| {
+            let waiting_for_turn = lanes.lock(1);
+            scope.spawn(|| assert_eq!(lanes.lock_all().len(), 2));
+            while !lanes.cells[0].is_locked() {
+                std::thread::yield_now();
+            }
+            let has_locked = lanes.cells[0].try_lock_for(Duration::from_secs(60)).is_some();
+            drop(waiting_for_turn);
+            assert!(has_locked);
+        });
     }
 }
