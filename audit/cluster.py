@@ -15,6 +15,7 @@ ROLES = {"c": ("coordinator", 17100), "w": ("worker", 17200), "g": ("gateway", 1
 BUCKET_PORT = 17000
 RELAY_OFFSET = 1000
 POSTGRES_OFFSET = 50
+THREADS = int(os.environ.get("FRESHET_THREADS", "1"))  # Of each worker, unless the scenario says how many.
 
 
 def port(name):
@@ -29,7 +30,7 @@ def catches(process, number):
 class Cluster:
     def __init__(
         self, binary, folder, record, rng,
-        on_s3=False, relayed=False, own_machines=False, route=None, threads=1, memory="2GiB", hurried=False, shift=0,
+        on_s3=False, relayed=False, own_machines=False, route=None, threads=THREADS, memory="2GiB", hurried=False, shift=0,
         disk=None, forks=True,
     ):
         self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed

@@ -15,6 +15,8 @@ COMPUTING_CRATES = {"dataflow", "kernel", "operators", "rows", "rowstore", "scal
 AUDITS = ["two_at_once", "storm_in_a_hurry", "blackouts", "power_cuts", "revolving_door", "backup", "churning_views", "torn_ddl", "failing_view"]
 # The shortest scenarios of the promise check.
 PROMISES = ["snapshots", "event_time", "migrations", "history", "expiry", "constraints"]
+# These also run on workers of several threads, which race. That is the default for users, and most tests have one thread.
+THREADED = ["audit::blackouts", "audit::failing_view", "promises::snapshots", "promises::event_time", "promises::migrations"]
 
 
 @dataclass
@@ -50,11 +52,13 @@ def outside_tests() -> list[Job]:
     run_cases = [python, "audit/cases/run.py", "--bin", BINARY]
     # Above this load, the promise check judges no limit of time.
     check_promises = ["env", "-u", "PYTHONPATH", "audit/promises/check.py", "--bin", BINARY, "--max-load=-1"]
-    return [
+    jobs = [
         *(Job(f"cases::{case}", [*run_cases, case]) for case in lines_of(*run_cases, "--list", "ci", "open")),
         *(Job(f"audit::{scenario}", ["audit/run", scenario]) for scenario in AUDITS),
         *(Job(f"promises::{scenario}", [*check_promises, scenario]) for scenario in PROMISES),
     ]
+    threaded = [Job(f"{job.name}_on_threads", job.command, environment={"FRESHET_THREADS": "5"}) for job in jobs if job.name in THREADED]
+    return jobs + threaded
 
 
 def all_jobs(messages: Path) -> list[Job]:
