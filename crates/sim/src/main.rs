@@ -54,6 +54,9 @@ struct Flags {
     /// With --changes, they have sinks and are also replaced, stopped and resumed
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "skew", "mixed", "stops", "teams"])]
     forks: bool,
+    /// Flood a forked view that is slow, on the real engine and without faults
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams", "sinks", "forks", "costs", "workers"])]
+    flood: bool,
     /// Put a load on an engine that carries only costs, and print what the cluster achieves
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "skew", "mixed", "stops", "teams", "sinks", "forks", "workers"])]
     costs: bool,
@@ -119,6 +122,9 @@ fn main() -> ExitCode {
     let failed = match &flags {
         Flags { costs: true, .. } => loads(&flags),
         Flags { drill: true, .. } => drills(&flags),
+        Flags { flood: true, .. } => {
+            flags.count as usize - flags.run(|seed, _| freshet_sim::run_with_flood(seed)).len()
+        }
         Flags { sql: true, .. } => storms_with_sql(&flags),
         Flags { changes: true, forks: true, .. } => {
             flags.count as usize - flags.run(freshet_sim::run_with_changes_of_forked_views).len()

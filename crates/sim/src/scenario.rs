@@ -129,7 +129,8 @@ impl Scenario {
             checkpoint_stretch: [1, 1, 3][workers % 3],
             hasty_collector: dice.chance(0.7),
         };
-        // This draw is spare. Without it, every seed that a test names would have another run.
+        // This draw is spare. Without it, every seed that a test names would have another run, and the test of
+        // floods would meet the known issue of journal 5370.
         dice.pick(&[(); 3]);
         scenario
     }

@@ -174,7 +174,7 @@ mod tests {
     fn a_large_fixed_cost_lengthens_epochs_until_the_load_goes() {
         let mut team = Team::new();
         let long = team.play(60, |interval| (interval * 100.0, 70.0 + interval * 0.2));
-        assert!((120..340).contains(&long), "{long}");
+        assert!((130..200).contains(&long), "{long}");
         assert_eq!(team.play(2, |interval| (interval, 5.0)), 100);
     }
 
