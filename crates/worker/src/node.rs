@@ -273,7 +273,7 @@ impl Worker {
             identity: Identity { name, address, replica, incarnation: store.nonce(), threads, memory_budget },
             config,
             copies: Copies::default(),
-            shelf: Shelf::new(store.clone(), threads.into()),
+            shelf: Shelf::within(store.clone(), threads, memory_budget),
             store,
             network,
             compute,

@@ -12,6 +12,8 @@ use freshet_store::{Bulk, Store, StoreError};
 
 /// Links are put on the shelf about so many bytes at a time, which bounds the replies that are in memory beside it.
 const BATCH_BYTES: usize = 8 << 20;
+/// A thread unpacks for so much of the memory budget. Each works ahead, in a heap of its own whose free pages can't be swapped out.
+const BUDGET_PER_THREAD: u64 = 64 << 20;
 
 /// Clones are handles on the same shelf.
 #[derive(Clone)]
@@ -25,6 +27,11 @@ pub struct Shelf {
 impl Shelf {
     pub fn new(store: Store, threads: usize) -> Shelf {
         Shelf { store, threads, links: Arc::default() }
+    }
+
+    /// With as many of a worker's threads as its memory allows.
+    pub fn within(store: Store, threads: u16, memory_budget: u64) -> Shelf {
+        Shelf::new(store, (memory_budget / BUDGET_PER_THREAD).min(threads.into()).max(1) as usize)
     }
 
     fn links(&self) -> MutexGuard<'_, HashMap<Extent, Bytes>> {

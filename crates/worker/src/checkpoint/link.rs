@@ -202,9 +202,7 @@ impl Unpacker {
 
     /// What its links hold of the next vnode.
     pub async fn next(&mut self) -> Result<Found, StoreError> {
-        while self.unpack_on_threads()? {
-            breathe(THREAD_BYTES).await;
-        }
+        while self.unpack_on_threads().await? {}
         let (vnode, links) = self.wanted.pop_front().expect("a vnode is still to come");
         for &extent in &links {
             if let Some(link) = self.packed.remove(&extent) {
@@ -222,7 +220,7 @@ impl Unpacker {
     }
 
     /// Unpacks the links that come next, unless the next vnode needs none or they are too few to share. Says whether it did.
-    fn unpack_on_threads(&mut self) -> Result<bool, StoreError> {
+    async fn unpack_on_threads(&mut self) -> Result<bool, StoreError> {
         let is_fit = |link: &Bytes| link.len() <= THREAD_BYTES && link.starts_with(&MARK);
         if self.threads < 2 || !self.wanted[0].1.iter().filter_map(|extent| self.packed.get(extent)).any(is_fit) {
             return Ok(false);
@@ -251,6 +249,8 @@ impl Unpacker {
             unpacked
         });
         for ((extent, link), sections) in batch.iter().zip(unpacked) {
+            // A link may have a section of every vnode, and filing those is slow in a worker that swaps.
+            breathe(LINK_BYTES).await;
             self.file(*extent, link.len(), sections)?;
         }
         Ok(true)
@@ -328,6 +328,24 @@ mod tests {
         for section in sections {
             assert!(unpacker.next().await.unwrap().sections == [section]);
         }
+    }
+
+    #[tokio::test]
+    async fn heartbeats_get_through_between_the_links_that_threads_have_unpacked() {
+        let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
+        let (mut object, mut links) = (store.object(Kind::State, Epoch(50)), Vec::new());
+        for epoch in 1..=50 {
+            packer.add(Vnode(1), &[section(epoch, b"freight")]).await;
+            links.push(object.push(packer.take().await.0));
+        }
+        store.put(object).await;
+        let (shelf, wanted) = (Shelf::new(store, 4), [(Vnode(1), links)].into());
+        let mut unpacker = Unpacker::read(&shelf, wanted, &Bulk::default()).await.unwrap();
+        let (mut next, mut turns) = (std::pin::pin!(unpacker.next()), 0);
+        while futures::poll!(&mut next).is_pending() {
+            turns += 1;
+        }
+        assert!(turns >= 50, "{turns}");
     }
 
     #[tokio::test]
