@@ -1148,3 +1148,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5366](5366-a-forked-backfill-of-ranks-is-still-quadratic.md) A forked backfill of ranks is still quadratic
 - [5375](5375-a-rollback-that-differed-from-a-reload.md) A rollback that differed from a reload
 - [5376](5376-old-blocks-after-an-upgrade.md) A kernel's old blocks after an upgrade
+- [5370](5370-shared-threads-under-faults.md) Shared threads and long epochs under faults
