@@ -14,7 +14,7 @@ Our tries failed because the greedy view was forked off first, or because no sta
 
 **Two workers of 12 threads and 48 MiB were silent by turns for over 150 s.** This happened in one of three such runs of `stopped_table`. Each was loading the other's vnodes while it swapped, and was given up before it had finished.
 The one stack that we got showed the thread that sends heartbeats filing the sections of a batch of links, without a pause. With one thread it pauses for each link, and now it does so with several too.
-The batch was also sized by all of `--threads`, although a small worker starts fewer. Now one thread unpacks for each 64 MiB of the budget. The fault was too rare for us to show that either change ends it.
+The batch was also sized by all of `--threads`, although a small worker starts fewer. Now one thread unpacks for each 64 MiB of the budget. One run with both changes had no silence, but the fault was too rare for that to prove anything. Its peak was still 290 MiB.
 
 **Small workers of several threads still swap too much.** This is older than the shared threads, and is among the known issues.
 
