@@ -14,6 +14,11 @@ type Rebalances<'a> = BTreeSet<(Epoch, &'a str, &'a String)>;
 /// Since when a team has had its owners, and who they are.
 type Team<'a> = (Epoch, &'a [String]);
 
+/// A worker's count is the sum over its teams, in each of which it may have one vnode more than another worker.
+fn are_even(counts: &BTreeSet<u16>, teams: usize) -> bool {
+    counts.first().zip(counts.last()).is_none_or(|(least, most)| usize::from(most - least) <= teams.max(1))
+}
+
 pub fn judge(history: &History, verdict: &mut Verdict) {
     let statuses = || history.looks.iter().map(|look| &look.status);
     for status in statuses().filter(|status| is_settled(status)) {
@@ -23,7 +28,8 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
         for worker in status.workers.iter().filter(|worker| worker.state == "active" && !is_unsettled(&worker.pool)) {
             by_weight.entry((&worker.pool, &worker.teams, worker.weight.to_bits())).or_default().insert(worker.vnodes);
         }
-        let uneven = by_weight.values().find(|counts| counts.first().map(|least| least + 1) < counts.last().copied());
+        let uneven = by_weight.iter().find(|((_, teams, _), counts)| !are_even(counts, teams.len()));
+        let uneven = uneven.map(|(_, counts)| counts);
         let breach = || format!("at epoch {} equal workers held {:?} vnodes", status.sealed_epoch, uneven.unwrap());
         verdict.check(Promise::Balanced, uneven.is_none(), breach);
     }
@@ -77,4 +83,15 @@ fn teams(placement: &Placement) -> BTreeMap<&str, Team<'_>> {
 
 fn is_settled(status: &Status) -> bool {
     status.state == "healthy" && status.workers.iter().all(|worker| ["active", "down"].contains(&&worker.state[..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_workers_may_differ_by_one_vnode_for_each_of_their_teams() {
+        let judged = |most, teams| are_even(&[1116, most].into(), teams);
+        assert_eq!([judged(1117, 1), judged(1118, 1), judged(1119, 3), judged(1120, 3)], [true, false, true, false]);
+    }
 }
