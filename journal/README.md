@@ -1127,6 +1127,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5200](5200-any-thread-takes-any-task.md) Any thread takes any task
 - [5260](5260-catching-up-without-redoing-work.md) Catching up without redoing work
 - [5261](5261-successors-keep-copies.md) Successors keep copies, packed as far as they can unpack them in time
+- [5390](5390-unpacking-goes-by-the-unpacked-size.md) Unpacking goes by the unpacked size
 - [5263](5263-the-stores-requests.md) The store's requests
 - [5300](5300-tighter-tables.md) Tighter tables, which fill their holes again
 - [5301](5301-what-an-aggregates-record-costs.md) What an aggregate's record costs, and why it is not half

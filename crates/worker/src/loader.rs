@@ -127,8 +127,10 @@ impl Loader {
         preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
         let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).chain(others).copied().collect();
         let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
-        let loader = Loader { staying, ..Loader::new(shelf, &preloads, holdings, memory_budget) };
+        let mut loader = Loader { staying, ..Loader::new(shelf, &preloads, holdings, memory_budget) };
         loader.bulk.set_can_wait(true);
+        // The heartbeats' thread waits for those that unpack. On a crowded machine, that would get a joiner judged as slow.
+        loader.shelf.threads = 1;
         loader
     }
 
@@ -142,16 +144,16 @@ impl Loader {
         holdings: &Holdings,
     ) -> Loader {
         let nothing = Sources { step, indexes: Vec::new() };
+        let group_bytes = COPIES_GROUP_BYTES * shelf.threads as u64;
         let mut loader = Loader::of_preloads(shelf, nothing, staying, holdings, 0);
-        (loader.chains, loader.group_bytes) = (None, COPIES_GROUP_BYTES * loader.shelf.threads as u64);
-        loader.shelf.threads = 1;
+        (loader.chains, loader.group_bytes) = (None, group_bytes);
         loader.plan(lacks);
         loader
     }
 
     /// Turns to a new generation's vnodes, and goes on with the reads that those need too.
-    pub fn redirect(self, sources: &Sources, holdings: &Holdings) -> Loader {
-        let Loader { checkpoint, shelf, group_bytes, bulk, reading, awaited, read, .. } = self;
+    pub fn redirect(self, shelf: Shelf, sources: &Sources, holdings: &Holdings) -> Loader {
+        let Loader { checkpoint, group_bytes, bulk, reading, awaited, read, .. } = self;
         bulk.set_can_wait(false);
         let new = Loader { group_bytes, ..Loader::new(shelf, sources, holdings, 0) };
         // The objects of an earlier checkpoint may be collected at any time.

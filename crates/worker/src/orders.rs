@@ -115,7 +115,10 @@ impl Worker {
         self.early = later;
         due.into_iter().for_each(|envelope| member.receive(envelope));
         (self.generation, self.arrangement) = (generation, Default::default());
-        let loader = self.loader.take().map(|loader| loader.redirect(&member.assignment.checkpoint, &self.holdings));
+        let loader = self
+            .loader
+            .take()
+            .map(|loader| loader.redirect(self.shelf.clone(), &member.assignment.checkpoint, &self.holdings));
         self.replace_member(Some(member));
         self.loader = loader;
     }

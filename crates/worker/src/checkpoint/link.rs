@@ -28,8 +28,9 @@ const LINK_BYTES: usize = 128 << 10;
 const GROUP_LINK_BYTES: usize = 24 << 10;
 /// A frame holds at most this much, so that packing it keeps heartbeats waiting for only about a millisecond.
 const FRAME_BYTES_MAX: usize = 256 << 10;
-/// Where several threads unpack, each gets about this much of the links at a time, which takes it a few milliseconds.
-const THREAD_BYTES: usize = 1 << 20;
+/// Where several threads unpack, each gets about this many bytes of sections at a time. Heartbeats wait meanwhile, and all
+/// of them are in memory at once.
+const THREAD_BYTES: usize = 2 << 20;
 const ZSTD_LEVEL: i32 = 3;
 /// A checkpoint with more bytes of changes than this takes the quick level, which writes 6% more. Compressing is
 /// then a tenth of a worker's CPU time.
@@ -122,6 +123,17 @@ fn unpack_at_once(link: &[u8], decompressor: &mut Decompressor<'_>) -> Option<Se
         unpack_frame(&mut frames, &mut unpacked, decompressor)?;
     }
     split(unpacked)
+}
+
+/// What a link of this format takes in memory while it is unpacked. It may be a thousand times its size.
+fn unpacked_bytes(link: &[u8]) -> Option<usize> {
+    let (mut frames, mut bytes) = (link.strip_prefix(&MARK)?, link.len());
+    while !frames.is_empty() {
+        let length = frames.try_get_u32_le().ok()?;
+        let size = zstd::zstd_safe::get_frame_content_size(frames.split_off(..length as usize)?).ok()??;
+        bytes += size.min(FRAME_BYTES_MAX as u64) as usize;
+    }
+    Some(bytes)
 }
 
 /// Appends what the first frame holds, and returns its size.
@@ -221,8 +233,8 @@ impl Unpacker {
 
     /// Unpacks the links that come next, unless the next vnode needs none or they are too few to share. Says whether it did.
     async fn unpack_on_threads(&mut self) -> Result<bool, StoreError> {
-        let is_fit = |link: &Bytes| link.len() <= THREAD_BYTES && link.starts_with(&MARK);
-        if self.threads < 2 || !self.wanted[0].1.iter().filter_map(|extent| self.packed.get(extent)).any(is_fit) {
+        let size_if_fit = |link: &Bytes| unpacked_bytes(link).filter(|bytes| *bytes <= THREAD_BYTES);
+        if self.threads < 2 || self.wanted[0].1.iter().find_map(|it| size_if_fit(self.packed.get(it)?)).is_none() {
             return Ok(false);
         }
         let (mut batch, mut bytes) = (Vec::new(), 0);
@@ -230,10 +242,9 @@ impl Unpacker {
             if bytes >= self.threads * THREAD_BYTES {
                 break;
             }
-            if self.packed.get(extent).is_some_and(is_fit) {
-                let link = self.packed.remove(extent).expect("it was just seen");
-                bytes += link.len();
-                batch.push((*extent, link));
+            if let Some(size) = self.packed.get(extent).and_then(size_if_fit) {
+                bytes += size;
+                batch.push((*extent, self.packed.remove(extent).expect("it was just seen")));
             }
         }
         let unpack_all = |links: &[(Extent, Bytes)]| {
@@ -346,6 +357,20 @@ mod tests {
             turns += 1;
         }
         assert!(turns >= 50, "{turns}");
+    }
+
+    #[tokio::test]
+    async fn threads_unpack_little_at_a_time_however_well_it_is_packed() {
+        let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
+        let (mut object, mut wanted) = (store.object(Kind::State, Epoch(5)), VecDeque::new());
+        for vnode in (0..100).map(Vnode) {
+            packer.add(vnode, &[section(5, &vec![7; THREAD_BYTES / 8])]).await;
+            wanted.push_back((vnode, vec![object.push(packer.take().await.0)]));
+        }
+        store.put(object).await;
+        let mut unpacker = Unpacker::read(&Shelf::new(store, 3), wanted, &Bulk::default()).await.unwrap();
+        unpacker.next().await.unwrap();
+        assert_eq!(unpacker.packed.len(), 100 - 3 * 8);
     }
 
     #[tokio::test]
