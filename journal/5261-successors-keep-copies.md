@@ -49,3 +49,7 @@ Two things had assumed that preloads are brief. Their recent changes never aged,
 **The first version was later for longer.** The two survivors were 80% busy, and loaded their new copies at 24 MiB a second all the same. That rate now falls to an eighth between 60% and 80% busy.
 
 With copies, or with many threads, a chain may hold three times its size in waste. Before, a large one held 1.25.
+
+## Frequent changes to successors, and rare checkpoints to the store
+That is built on the branch `relays`, which ends at 2cd989b3 and has its design in a journal entry of its own, 5262. It is not merged, since it has had only about 100 of its own seeds in the simulator, and no independent test.
+At 0.7 GiB and 3,000 events a second, two kills cost it 0.84 and 0.95 s, and a flood wrote 172 bytes an event in place of 372.

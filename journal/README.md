@@ -1114,39 +1114,38 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5161](5161-a-name-that-went-with-its-schema.md) A name that went with its schema
 - [5162](5162-what-the-first-whole-runs-found.md) What the first whole runs found
 - [5163](5163-few-cases-repeat-a-test.md) Few cases repeat a test
-- [5320](5320-functions-are-inlined-and-versions-compared-by-workers.md) Functions are inlined, and versions are compared by the workers
-- [5340](5340-an-index-is-sorted-in-each-vnode.md) An index is sorted in each of its vnodes
-- [5341](5341-a-scan-keeps-only-what-passes.md) A shared scan keeps only the rows that pass a query's whole condition
 - [5190](5190-where-the-time-goes-on-300-cores.md) Where the time goes on 300 cores
-- [5342](5342-ids-are-producer-sequences-and-migrations-are-transactions.md) Ids are producers' sequences, and migrations are transactions
-- [5343](5343-runs-of-row-writes-are-bound-but-not-planned.md) A run of writes to single rows is bound, but not planned
-- [5321](5321-the-nearest-are-a-spatial-join-with-a-reach.md) The nearest few are a spatial join with a reach
-- [5322](5322-spatial-joins-forget-and-are-shared.md) Spatial joins forget, and are shared
-- [5344](5344-ranges-are-learned-by-queries.md) The ranges of slices are learned by queries
-- [5360](5360-ids-after-a-restore-and-in-upserts.md) Ids after a restore, and in upserts
+- [5191](5191-300-cores-with-shared-threads-and-the-planner.md) 300 cores with shared threads and the planner
 - [5200](5200-any-thread-takes-any-task.md) Any thread takes any task
-- [5260](5260-catching-up-without-redoing-work.md) Catching up without redoing work
-- [5261](5261-successors-keep-copies.md) Successors keep copies, packed as far as they can unpack them in time
-- [5390](5390-unpacking-goes-by-the-unpacked-size.md) Unpacking goes by the unpacked size
-- [5263](5263-the-stores-requests.md) The store's requests
-- [5300](5300-tighter-tables.md) Tighter tables, which fill their holes again
-- [5301](5301-what-an-aggregates-record-costs.md) What an aggregate's record costs, and why it is not half
-- [5302](5302-two-cliffs-a-backfill-of-ranks-and-spellings-of-now.md) Two cliffs, a backfill of ranks and more spellings of `now()`
-- [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
-- [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
 - [5220](5220-the-interval-with-the-least-lag.md) The epochs' interval is the one with the least lag
 - [5221](5221-what-real-workers-add-to-the-engine.md) What real workers add to the engine's CPU time
 - [5222](5222-later-epochs-follow-a-divided-one.md) Later epochs follow a divided one
 - [5223](5223-the-order-of-stages.md) The oldest epoch still goes first
 - [5224](5224-no-more-grids.md) The grid routes are gone
-- [5323](5323-live-maps-and-where-a-position-costs.md) Live maps, and what a position costs
+- [5240](5240-one-planner-places-the-work.md) One planner places the work
+- [5260](5260-catching-up-without-redoing-work.md) Catching up without redoing work
+- [5261](5261-successors-keep-copies.md) Successors keep copies, packed as far as they can unpack them in time
+- [5263](5263-the-stores-requests.md) The store's requests
 - [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
 - [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
-- [5240](5240-one-planner-places-the-work.md) One planner places the work
-- [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
+- [5300](5300-tighter-tables.md) Tighter tables, which fill their holes again
+- [5301](5301-what-an-aggregates-record-costs.md) What an aggregate's record costs, and why it is not half
+- [5302](5302-two-cliffs-a-backfill-of-ranks-and-spellings-of-now.md) Two cliffs, a backfill of ranks and more spellings of `now()`
+- [5320](5320-functions-are-inlined-and-versions-compared-by-workers.md) Functions are inlined, and versions are compared by the workers
+- [5321](5321-the-nearest-are-a-spatial-join-with-a-reach.md) The nearest few are a spatial join with a reach
+- [5322](5322-spatial-joins-forget-and-are-shared.md) Spatial joins forget, and are shared
+- [5323](5323-live-maps-and-where-a-position-costs.md) Live maps, and what a position costs
+- [5340](5340-an-index-is-sorted-in-each-vnode.md) An index is sorted in each of its vnodes
+- [5341](5341-a-scan-keeps-only-what-passes.md) A shared scan keeps only the rows that pass a query's whole condition
+- [5342](5342-ids-are-producer-sequences-and-migrations-are-transactions.md) Ids are producers' sequences, and migrations are transactions
+- [5343](5343-runs-of-row-writes-are-bound-but-not-planned.md) A run of writes to single rows is bound, but not planned
+- [5344](5344-ranges-are-learned-by-queries.md) The ranges of slices are learned by queries
+- [5360](5360-ids-after-a-restore-and-in-upserts.md) Ids after a restore, and in upserts
 - [5365](5365-a-solved-comparison-lost-its-guard.md) A comparison that was solved for `now()` lost its guard
-- [5380](5380-testing-functions-versions-and-maps.md) Testing functions, versions and maps
 - [5366](5366-a-forked-backfill-of-ranks-is-still-quadratic.md) A forked backfill of ranks is still quadratic
+- [5370](5370-shared-threads-under-faults.md) Shared threads and long epochs under faults
 - [5375](5375-a-rollback-that-differed-from-a-reload.md) A rollback that differed from a reload
 - [5376](5376-old-blocks-after-an-upgrade.md) A kernel's old blocks after an upgrade
-- [5370](5370-shared-threads-under-faults.md) Shared threads and long epochs under faults
+- [5380](5380-testing-functions-versions-and-maps.md) Testing functions, versions and maps
+- [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
+- [5390](5390-unpacking-goes-by-the-unpacked-size.md) Unpacking goes by the unpacked size
