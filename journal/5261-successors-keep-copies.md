@@ -51,5 +51,5 @@ Two things had assumed that preloads are brief. Their recent changes never aged,
 With copies, or with many threads, a chain may hold three times its size in waste. Before, a large one held 1.25.
 
 ## Frequent changes to successors, and rare checkpoints to the store
-That is built on the branch `relays`, which ends at 2cd989b3 and has its design in a journal entry of its own, 5262. It is not merged, since it has had only about 100 of its own seeds in the simulator, and no independent test.
+That is built on the branch `relays`, which ends at 2cd989b3 and has its design in a journal entry of its own, 5262. It is not in the product, since it has had only about 100 of its own seeds in the simulator, and no independent test. Its commits are in the history without their changes, so take them up with `git cherry-pick f93b6a7c..2cd989b3`.
 At 0.7 GiB and 3,000 events a second, two kills cost it 0.84 and 0.95 s, and a flood wrote 172 bytes an event in place of 372.

@@ -11,7 +11,7 @@
 Each left row has a *reach*: a box that is sure to meet its k nearest rows. It follows from the k-th least bound on a distance that boxes give, so it is a function of the right rows and not of their order of arrival.
 That is why a skipped epoch, a rollback or a backfill gives the same state. A change of a right row finds the reaches that it is in, as in any spatial join, and those are worked out again.
 
-The check in `wishes.py` has 10,000 trucks and 200 loads, which are two million pairs. The view's state is 5 MiB.
+One check had 10,000 trucks and 200 loads, which are two million pairs. The view's state is 5 MiB.
 
 **Why the plan was built twice.** An expression that may fail in a subquery's select list or order is computed only for the outer rows that need it, which took a second copy of the subquery. What stands above a top-N is now computed late, in one copy.
 The same deferral made `EXISTS` with `ST_Covers` test all pairs twice, although the manual said that it tested only near ones. Spatial calls between the two sides are now exempt, so only near pairs can fail, as under an index in PostGIS.
