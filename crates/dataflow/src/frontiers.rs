@@ -2,7 +2,6 @@
 //!
 //! The frontiers are found when the circuit is compiled. In each epoch, their values are worked out for the operators that ask.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
@@ -11,11 +10,13 @@ use freshet_operators::{Forget, Horizon, Wake, Watermarks};
 use freshet_plan::{Catalog, Clock, Frontier, Graph, Op, Stream, Task};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_scalar::least_from;
-use freshet_state::{State, Tables};
+use freshet_state::Tables;
+use parking_lot::Mutex;
 
 use crate::circuit::{Role, Vertex};
+use crate::claimed::Claimed;
 use crate::overdue::Overdue;
-use crate::run::{Flight, Run};
+use crate::run::{Flight, Hold, Run};
 
 /// A sweep reads so many bytes of state for each byte that its operator receives. So what waits to be forgotten is about a
 /// quarter of what is still needed, at most.
@@ -30,14 +31,14 @@ type ValueIn = (Epoch, Option<i64>);
 #[derive(Default)]
 pub struct CircuitFrontiers {
     /// Each distinct frontier, with its value in the last epoch that asked.
-    distinct: Vec<(Frontier, Cell<ValueIn>)>,
+    distinct: Vec<(Frontier, Mutex<ValueIn>)>,
     numbers: HashMap<Frontier, usize>,
     /// The numbers of each vertex's frontiers, laid out as its [`Watermarks`] are.
     by_vertex: HashMap<usize, Vec<BTreeMap<usize, usize>>>,
     /// The numbers of the frontiers that a vertex's output is checked against, by column.
     promised: HashMap<usize, BTreeMap<usize, usize>>,
     /// By stage and vertex.
-    sweeps: RefCell<BTreeMap<(usize, usize), Sweep>>,
+    sweeps: BTreeMap<(usize, usize), Claimed<Sweep>>,
 }
 
 impl CircuitFrontiers {
@@ -86,12 +87,12 @@ impl CircuitFrontiers {
         let mut number = |(column, frontier): (usize, Frontier)| (column, self.number(frontier));
         let numbers = inputs.into_iter().map(|input| input.columns.into_iter().map(&mut number).collect()).collect();
         self.by_vertex.insert(vertex, numbers);
-        self.sweeps.get_mut().extend(forgets.then(|| ((stage, vertex), Sweep::default())));
+        self.sweeps.extend(forgets.then(|| ((stage, vertex), Claimed::new(Sweep::default()))));
     }
 
     fn number(&mut self, frontier: Frontier) -> usize {
         *self.numbers.entry(frontier).or_insert_with_key(|frontier| {
-            self.distinct.push((frontier.clone(), Cell::default()));
+            self.distinct.push((frontier.clone(), Mutex::default()));
             self.distinct.len() - 1
         })
     }
@@ -117,18 +118,24 @@ impl CircuitFrontiers {
 
     fn value(&self, number: usize, flight: &Flight) -> Option<i64> {
         let (frontier, cached) = &self.distinct[number];
-        if cached.get().0 != flight.epoch {
+        let mut cached = cached.lock();
+        if cached.0 != flight.epoch {
             // `None` is less than any time.
             let least = frontier.0.iter().map(|(clock, time)| least_from(time, read(*clock, flight)?)).min();
-            cached.set((flight.epoch, least.flatten()));
+            *cached = (flight.epoch, least.flatten());
         }
-        cached.get().1
+        cached.1
+    }
+
+    /// The vertices of a stage that have a sweep.
+    pub fn swept_in(&self, stage: usize) -> impl Iterator<Item = usize> {
+        self.sweeps.range((stage, 0)..(stage + 1, 0)).map(|((_, vertex), _)| *vertex)
     }
 
     /// Lets a vertex's sweep, if it has one, keep pace with these bytes of records.
     pub fn note_received(&self, place: (usize, usize), bytes: usize) {
-        if let Some(sweep) = self.sweeps.borrow_mut().get_mut(&place) {
-            sweep.allowed_bytes += SWEPT_BYTES_PER_BYTE * bytes as i64;
+        if let Some(sweep) = self.sweeps.get(&place) {
+            sweep.borrow().allowed_bytes += SWEPT_BYTES_PER_BYTE * bytes as i64;
         }
     }
 }
@@ -175,22 +182,16 @@ impl Sweep {
 }
 
 impl Run<'_> {
-    /// Advances the sweeps of a stage's operators, before they receive anything of the epoch.
-    pub fn sweep(&mut self, stage: usize, state: &mut State) {
-        // A frontier holds only for an epoch's net changes. A row behind it may come in one step, and go in the next.
-        if self.flight.has_earlier_steps {
-            return;
-        }
-        let (circuit, epoch) = (self.circuit, self.flight.epoch);
-        for (&(_, vertex), sweep) in circuit.frontiers.sweeps.borrow_mut().range_mut((stage, 0)..(stage + 1, 0)) {
-            let this = &circuit.vertices[vertex];
-            let Role::Stateful(operator) = &*this.role.borrow() else { unreachable!("only operators are swept") };
-            let operator = operator.forgetting().expect("it could forget when it was compiled");
-            self.timed(vertex, |run| {
-                let watermarks = circuit.frontiers.watermarks(vertex, run.flight);
-                let reading = |bytes| run.probe.reads.add_rows(0, bytes as usize);
-                sweep.advance(operator, state.tables(this.node, epoch), &watermarks, reading);
-            });
-        }
+    /// Advances an operator's sweep, before it receives anything of the epoch.
+    pub fn sweep(&mut self, vertex: usize, hold: &mut Hold) {
+        let (circuit, this) = (self.circuit, &self.circuit.vertices[vertex]);
+        let Role::Stateful(operator) = &*this.role.borrow() else { unreachable!("only operators are swept") };
+        let operator = operator.forgetting().expect("it could forget when it was compiled");
+        let mut sweep = circuit.frontiers.sweeps[&(this.stage, vertex)].borrow();
+        self.timed(vertex, |run| {
+            let watermarks = circuit.frontiers.watermarks(vertex, run.flight);
+            let reading = |bytes| run.probe.reads.add_rows(0, bytes as usize);
+            hold.tables(this.node, |tables| sweep.advance(operator, tables, &watermarks, reading));
+        });
     }
 }

@@ -3,8 +3,8 @@
 //! A sample of its rows tells which views want them, and only those are stopped. The join is then
 //! [narrowed](freshet_sharing::narrowing), and a [`Purge`] deletes the rows that it no longer wants, some in each epoch.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_operators::StoredInput;
@@ -107,29 +107,29 @@ fn wanted_shares(lanes: &mut [Lane], join: usize, conditions: &[[Option<Expr>; 2
 pub struct Purge {
     pub vertex: usize,
     filters: [Option<Program>; 2],
-    next_vnode: Cell<usize>,
+    next_vnode: AtomicUsize,
 }
 
 impl Purge {
     pub fn new(vertex: usize, narrowing: &Narrowing) -> Purge {
         let filters = [0, 1].map(|side| narrowing.filter(side).as_ref().map(Program::compile));
-        Purge { vertex, filters, next_vnode: Cell::new(0) }
+        Purge { vertex, filters, next_vnode: 0.into() }
     }
 
     fn may_free_more(&self) -> bool {
-        self.next_vnode.get() < VNODES
+        self.next_vnode.load(Relaxed) < VNODES
     }
 
     /// Does one epoch's part, if any is due. `reading` is told of each number of bytes before they are read.
     pub fn advance(&self, circuit: &Circuit, state: &mut State, epoch: Epoch, owned: &[bool], reading: impl Fn(u64)) {
-        let is_due = self.may_free_more() && (self.next_vnode.get() > 0 || state.is_disk_full());
+        let is_due = self.may_free_more() && (self.next_vnode.load(Relaxed) > 0 || state.is_disk_full());
         // The rows that were deleted earlier must first have been flushed.
         if !is_due || state.has_long_journals(holder(circuit, self.vertex)) {
             return;
         }
         let mut bytes = 0;
         while bytes < PURGED_BYTES_PER_EPOCH && self.may_free_more() {
-            let vnode = Vnode(self.next_vnode.replace(self.next_vnode.get() + 1) as u16);
+            let vnode = Vnode(self.next_vnode.fetch_add(1, Relaxed) as u16);
             for (side, filter) in self.filters.iter().enumerate().filter(|_| owned[vnode.index()]) {
                 let Some(filter) = filter else { continue };
                 with_input((circuit, self.vertex), side, state, epoch, |input| {

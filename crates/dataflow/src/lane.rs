@@ -1,4 +1,5 @@
-//! One thread's share of a worker: its state, its circuit and its open epochs.
+//! A fixed share of a worker's vnodes, with their state, a circuit and the open epochs. Any thread may work on it, and
+//! several at once if they have claimed different vertices.
 //!
 //! Every choice that members must agree on (the circuit, its stages, which epochs are skipped) follows from the
 //! catalog, the layout and the epochs of this generation alone.
@@ -12,26 +13,26 @@ use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
 use freshet_operators::sizes::Sizes;
-use freshet_plan::{Relation, TeamCatalog};
-use freshet_protocol::engine::{Halt, Layout, Next};
+use freshet_plan::{NodeId, Relation, TeamCatalog};
+use freshet_protocol::engine::{Halt, Layout};
 use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::RunReader;
 use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::stop::{Culprit, DROPPED, StoppedTable};
-use freshet_protocol::trace::VnodeLoad;
+use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
 use crate::backlog::Backlogs;
-use crate::blame::{self, CountingReader, Limits, Probe};
+use crate::blame::{self, Allocated, CountingReader, Limits, Probe};
 use crate::circuit::{Circuit, NeededState, Scope, Spares, TOO_MANY_ROWS, broken, bug, kept_tables, narrowed};
 use crate::history::History;
+use crate::lanes::Lanes;
 use crate::ledger;
-use crate::run::{Flight, Room, Run};
+use crate::run::{Agenda, Call, Flight, Hold, LanePart, Room, Run, StageInput, morsels};
 use crate::saving::Saving;
-use crate::source::Reading;
 use crate::unfinished::changes::{self, CopySizes};
 use crate::unfinished::queue::Queue;
 
@@ -50,7 +51,9 @@ pub struct Lane {
     pub catalog: Arc<TeamCatalog>,
     /// The names under which the changes of the catalog's views and tables can be asked for.
     pub views: ViewSet,
-    pub circuit: Circuit,
+    /// Only running tasks share it.
+    pub circuit: Arc<Circuit>,
+    pub backlogs: Backlogs,
     /// The layout's stopped views, and those that read them.
     pub stopped: BTreeMap<ViewId, Failure>,
     /// For each stage of a step.
@@ -60,15 +63,13 @@ pub struct Lane {
     pub held: u64,
     /// Something may have changed since the meter was read.
     pub stirred: bool,
-    /// Where it is working.
-    pub probe: Arc<Probe>,
     /// In a worker, the limits on the CPU time and the memory that are really used. Without them, as in tests and in
     /// ad-hoc queries, the rows and records that an epoch makes are counted against the budget instead.
     pub limits: Option<Arc<Limits>>,
     budget: u64,
-    layout: Option<Layout>,
+    layout: Option<Arc<Layout>>,
     /// For each vnode, [`Vnode::SHARED`] too.
-    pub owned: Vec<bool>,
+    pub owned: Arc<[bool]>,
     /// What to load of those. Preloaded vnodes are loaded whole, since they may be of another catalog.
     pub needed: NeededState,
     /// For each rank, the first of its vnodes that would be this lane's.
@@ -90,6 +91,30 @@ struct Previous {
     watermarks: Vec<(TableId, Timestamp)>,
 }
 
+/// What a stage has come to on one lane.
+#[derive(Default)]
+pub struct Closed {
+    /// As [`Flight::take_payloads`]. After the step's last stage there are none.
+    pub payloads: Vec<Vec<Bytes>>,
+    pub remaining: Remaining,
+    /// Those of the step, once it has finished.
+    pub late_rows: u64,
+    /// The epoch goes on.
+    pub is_open: bool,
+    pub hotspot: Option<Hotspot>,
+    pub allocated: Allocated,
+}
+
+/// All that a run needs of its lane but the state, so that the lane need not stay locked.
+struct Footing {
+    circuit: Arc<Circuit>,
+    layout: Arc<Layout>,
+    owned: Arc<[bool]>,
+    limits: Option<Arc<Limits>>,
+    sizes: Sizes,
+    room: Room,
+}
+
 impl Lane {
     pub fn new(budget: u64) -> Self {
         Self { budget, ..Self::default() }
@@ -98,7 +123,7 @@ impl Lane {
     /// `is_share` says which vnodes fall to this lane, of those that its worker owns.
     pub fn restart(&mut self, layout: Layout, is_share: impl Fn(Vnode) -> bool, keep: &[Vnode]) {
         let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && is_share(vnode);
-        let owned: Vec<bool> = Vnode::all().map(owns).chain([true]).collect();
+        let owned: Arc<[bool]> = Vnode::all().map(owns).chain([true]).collect();
         let mut first_vnodes = vec![None; layout.members.max(layout.me.index() + 1)];
         for vnode in Vnode::all().filter(|vnode| is_share(*vnode)) {
             first_vnodes[layout.owners[vnode.index()].index()].get_or_insert(vnode);
@@ -107,7 +132,7 @@ impl Lane {
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
         if keep.is_empty() {
             // A seat may now rest for good, while its process serves other teams.
-            self.circuit = Circuit::default();
+            (self.circuit, self.backlogs) = Default::default();
         }
         self.history.restart(layout.checkpoint.whole_epoch(), keep, &owned);
         self.flights.clear();
@@ -117,7 +142,7 @@ impl Lane {
         (self.previous, self.compiled) = (None, None);
         self.stopped = self.catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
         self.needed = NeededState::default();
-        (self.layout, self.owned) = (Some(layout), owned);
+        (self.layout, self.owned) = (Some(layout.into()), owned);
     }
 
     pub fn set_catalog(&mut self, catalog: Arc<TeamCatalog>) {
@@ -132,28 +157,19 @@ impl Lane {
         self.catalog = catalog;
     }
 
-    pub fn begin<'a>(
-        &mut self,
-        work: &Work,
-        step: Step,
-        readings: impl Iterator<Item = &'a Reading>,
-    ) -> Result<Next, Halt> {
-        if let Some(flight) = self.flights.get_mut(&work.epoch) {
-            flight.begin_later_step(step, self.fuel);
-        } else if !self.open(work, step)? {
-            return Ok(Next::Done { late_rows: 0, remaining: Remaining::Nothing });
-        }
-        self.run(work.epoch, |run, state, _| {
-            if !run.flight.has_earlier_steps {
-                run.feed_gates(state)?;
-            }
-            run.read(readings)
-        })?;
-        self.resume(work.epoch, 0, &[])
+    fn circuit_mut(&mut self) -> &mut Circuit {
+        Arc::get_mut(&mut self.circuit).expect("no other task is in the lane")
+    }
+
+    /// Begins a step, unless nothing can change in it on any member.
+    pub fn begin(&mut self, work: &Work, step: Step) -> Result<bool, Halt> {
+        let Some(flight) = self.flights.get_mut(&work.epoch) else { return self.open(work, step) };
+        flight.begin_later_step(step, self.fuel);
+        Ok(true)
     }
 
     /// Opens an epoch with its first step in this generation, unless nothing can change in it on any member.
-    pub fn open(&mut self, work: &Work, step: Step) -> Result<bool, Halt> {
+    fn open(&mut self, work: &Work, step: Step) -> Result<bool, Halt> {
         self.state.enter(step);
         let onsets = self.layout.iter().flat_map(|layout| layout.stopped_since.epochs());
         let wanted = (work.built, work.is_restoring(), onsets.filter(|onset| *onset <= work.epoch).count());
@@ -162,27 +178,31 @@ impl Lane {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
             let lapsed = ledger::Ledger::open(&mut self.state, work.epoch).lapsed();
-            let layout = self.layout.as_ref().expect("a generation has started");
+            let layout = self.layout.clone().expect("a generation has started");
             let scope = Scope {
                 stopped: self.left_out(&self.catalog, work.epoch),
                 elsewhere: layout.stopped.iter().filter(|stop| stop.is_elsewhere()).map(|stop| stop.view).collect(),
                 forked_for: &layout.forked_for,
             };
             let is_torn = std::mem::take(&mut self.is_torn);
-            let spares = if is_torn { Spares::default() } else { Spares::of(&mut self.circuit) };
+            let spares = if is_torn { Spares::default() } else { Spares::of(self.circuit_mut()) };
             self.circuit =
-                Circuit::compile(&self.catalog, work.built, &scope, &narrowed, &lapsed, work.is_restoring(), spares)?;
+                Circuit::compile(&self.catalog, work.built, &scope, &narrowed, &lapsed, work.is_restoring(), spares)?
+                    .into();
             if self.circuit.narrowings != narrowed {
                 narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
             }
-            self.circuit.backlogs.replace(Backlogs::start(&self.circuit, &mut self.state, work, &self.owned));
-            self.drop_unused_state(work.epoch);
-            self.circuit.start(&mut self.state, work.epoch)?;
+            self.backlogs = Backlogs::start(&self.circuit, &mut self.state, work, &self.owned);
+            let is_kept = |node| keeps(&self.circuit, &self.backlogs, node);
+            let skipped = self.state.footprints().find(|(node, _)| is_kept(*node) && !self.needed.includes(*node));
+            assert_eq!(skipped, None, "a recovery would not load the state of a live node");
+            self.state.retain_nodes(work.epoch, is_kept);
+            Arc::get_mut(&mut self.circuit).expect("it is new").start(&mut self.state, work.epoch)?;
             self.payload_bytes = vec![0; self.circuit.depth() + 1];
             self.measure();
         }
-        if self.circuit.backlogs.get_mut().release() {
-            self.drop_unused_state(work.epoch);
+        if self.backlogs.release() {
+            self.state.retain_nodes(work.epoch, |node| keeps(&self.circuit, &self.backlogs, node));
         }
         self.history.note_time(work.epoch, work.time);
         let previous = self.previous.replace(Previous { time: work.time, watermarks: work.watermarks.clone() });
@@ -193,7 +213,7 @@ impl Lane {
             && before != Some(work.time)
             || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time, &work.leaps));
         // No member knows whether another one's disk is full, or whether it has a backlog to work on.
-        let may_purge = !self.circuit.purges.is_empty() || !self.circuit.backlogs.get_mut().is_empty();
+        let may_purge = !self.circuit.purges.is_empty() || !self.backlogs.is_empty();
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time && !may_purge {
             return Ok(false);
         }
@@ -207,20 +227,11 @@ impl Lane {
         flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]);
         flight.neighbours = Arc::clone(&self.first_vnodes);
         flight.previous_time = before;
-        if work.build.as_ref().is_none_or(|step| step.last) {
-            flight.births = self.circuit.complete_build(work.epoch);
+        if work.build.as_ref().is_none_or(|step| step.last) && !self.circuit.unborn.is_empty() {
+            flight.births = self.circuit_mut().complete_build(work.epoch);
         }
         self.flights.insert(work.epoch, flight);
         Ok(true)
-    }
-
-    fn drop_unused_state(&mut self, epoch: Epoch) {
-        let backlogs = self.circuit.backlogs.borrow();
-        let is_live = |node| [ledger::NODE, narrowed::NODE].contains(&node) || self.circuit.find(node).is_some();
-        let is_kept = |node| is_live(node) || backlogs.needs(node);
-        let skipped = self.state.footprints().find(|(node, _)| is_kept(*node) && !self.needed.includes(*node));
-        assert_eq!(skipped, None, "a recovery would not load the state of a live node");
-        self.state.retain_nodes(epoch, is_kept);
     }
 
     /// What is stopped in an epoch with this catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
@@ -240,74 +251,120 @@ impl Lane {
         catalog.stopped_views(&stops, &tables).into_keys().chain(others).collect()
     }
 
-    pub fn is_open(&self, epoch: Epoch) -> bool {
-        self.flights.contains_key(&epoch)
-    }
-
-    pub fn is_frugal(&self) -> bool {
-        self.layout.as_ref().is_some_and(|layout| layout.is_frugal)
-    }
-
     /// The open epochs, if this layout of the next generation leaves out a view that was in their way.
     pub fn delayed_by(&self, layout: &Layout) -> Option<RangeInclusive<Epoch>> {
         let open = *self.flights.keys().next()?..=*self.flights.keys().next_back()?;
         (culprits_among(&layout.stopped) > culprits_among(&self.layout.as_ref()?.stopped)).then_some(open)
     }
 
-    /// Does some of an open epoch's work.
-    pub fn run(
+    fn flight(&mut self, epoch: Epoch) -> &mut Flight {
+        self.flights.get_mut(&epoch).expect("the epoch is open")
+    }
+
+    /// Opens a stage of an open epoch. Its morsels are to take about `morsel_nanos`, or else it has just one.
+    pub fn open_stage(
         &mut self,
         epoch: Epoch,
-        task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
+        stage: usize,
+        input: StageInput,
+        morsel_nanos: Option<u64>,
+    ) -> Result<Agenda, Halt> {
+        let is_frugal = self.layout.as_ref().is_some_and(|layout| layout.is_frugal);
+        let (circuit, flight) = (&*self.circuit, self.flights.get_mut(&epoch).expect("the epoch is open"));
+        let calls = flight.open_stage(circuit, stage, input).map_err(|error| Halt::Malformed(error.to_string()))?;
+        // Sorted runs have one cache, gates read other vertices' state, and queues share out their fuel in order.
+        let is_indivisible = is_frugal
+            || self.state.has_spilled()
+            || stage == 0 && circuit.is_building()
+            || !flight.due_queues(circuit).is_empty();
+        let closes_alone = !circuit.purges.is_empty()
+            || self.backlogs.are_comparing()
+            || stage == circuit.depth() && (!flight.is_undivided() || !flight.births.is_empty());
+        Ok(Agenda { morsels: morsels(circuit, calls, morsel_nanos.filter(|_| !is_indivisible)), closes_alone })
+    }
+
+    /// Runs a morsel that has the lane to itself.
+    pub fn call(&mut self, epoch: Epoch, probe: &Arc<Probe>, calls: Vec<Call>) -> Result<(), Halt> {
+        self.run(epoch, probe, |run, lane| run.call(calls, &mut Hold::Whole(lane, run.flight.step)))
+    }
+
+    /// Runs a morsel that has these claims on one of the lanes.
+    pub fn call_beside_others(
+        (lanes, index): (&Lanes, usize),
+        epoch: Epoch,
+        probe: &Arc<Probe>,
+        claims: &[u32],
+        calls: Vec<Call>,
     ) -> Result<(), Halt> {
-        self.stirred = true;
-        let was_torn = std::mem::replace(&mut self.is_torn, true);
+        let mut lane = lanes.lock(index);
+        let footing = lane.footing();
+        let (mut part, origin) = lane.flight(epoch).split_off(|vertex| footing.circuit.is_claimed(vertex, claims));
+        drop(lane);
+        let mut hold = Hold::Part(LanePart { lanes, index, step: part.step, probe });
+        let outcome = footing.run(&mut part, probe, |run| run.call(calls, &mut hold));
+        let mut lane = lanes.lock(index);
+        (lane.stirred, lane.is_torn) = (true, lane.is_torn || outcome.is_err());
+        outcome.map(|()| lane.flight(epoch).rejoin(part, &origin))
+    }
+
+    /// All morsels of the stage have run. Unless it `is_alone`, those of other epochs may be running.
+    pub fn close_stage(&mut self, epoch: Epoch, probe: &Arc<Probe>, is_alone: bool) -> Result<Closed, Halt> {
+        self.run(epoch, probe, |run, lane| {
+            if is_alone { run.close_stage(lane) } else { probe.in_the_way(|| run.close_stage(lane)) }
+        })?;
+        let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
+        let (hotspot, allocated) = (flight.hotspot.take(), flight.account.end_stage());
+        let mut closed =
+            Closed { remaining: flight.remaining(), is_open: true, hotspot, allocated, ..Closed::default() };
+        if flight.stage < self.circuit.depth() {
+            let members = self.layout.as_ref().expect("a generation has started").members;
+            closed.payloads = flight.take_payloads(members);
+            let sizes = closed.payloads.iter().map(|payloads| payloads.iter().map(Bytes::len).sum::<usize>());
+            self.payload_bytes[flight.stage + 1] = sizes.max().unwrap_or(0) / members;
+        } else {
+            closed.late_rows = std::mem::take(&mut flight.late_rows);
+            closed.is_open = !flight.is_ending();
+            self.end_step(epoch);
+        }
+        Ok(closed)
+    }
+
+    /// Runs all of a stage on this thread.
+    pub fn run_stage(
+        &mut self,
+        epoch: Epoch,
+        stage: usize,
+        input: StageInput,
+        probe: &Arc<Probe>,
+    ) -> Result<Closed, Halt> {
+        for morsel in self.open_stage(epoch, stage, input, None)?.morsels {
+            self.call(epoch, probe, morsel.calls)?;
+        }
+        self.close_stage(epoch, probe, true)
+    }
+
+    fn footing(&self) -> Footing {
         let room = match &self.limits {
             Some(_) => Room { bytes: u64::MAX, rows: u64::MAX },
             None => Room { bytes: room_beside(self.held, self.budget), rows: self.budget / ROW_BYTES_MIN },
         };
-        let layout = self.layout.as_ref().expect("a generation has started");
-        let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
-        let step = flight.step;
-        self.state.enter(step);
-        let account = std::mem::take(&mut flight.account);
-        self.probe.reset();
-        let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room, &self.probe);
-        let sized = || self.sizes.apply(|| task(&mut run, &mut self.state, &mut self.history));
-        let work = || catch_unwind(AssertUnwindSafe(sized));
-        let outcome = match &self.limits {
-            Some(limits) => {
-                let (outcome, account) =
-                    blame::supervise(limits, &self.probe, &self.circuit.wiring, step, account, work)?;
-                run.flight.account = account;
-                outcome
-            }
-            None => work(),
-        };
-        match outcome {
-            Ok(Ok(())) => {
-                self.is_torn = was_torn;
-                Ok(())
-            }
-            Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(Culprit::Views(run.culprits()))),
-            Ok(Err(Stop::Broken(failures)))
-                if self.limits.is_some() && !self.is_frugal() && failures.iter().all(is_of_batch) =>
-            {
-                let views = failures.into_iter().map(|failure| failure.view).collect();
-                Err(Halt::Costly(Fork { views, cause: ForkCause::Memory }))
-            }
-            Ok(Err(Stop::Broken(failures))) => Err(Halt::Broken(failures)),
-            Ok(Err(Stop::Malformed(reason))) => Err(Halt::Malformed(reason)),
-            // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
-            // restart undoes the epoch, and the operator's state goes with its views.
-            Err(panic) if panic.is::<Unreadable>() => resume_unwind(panic),
-            Err(panic) => match self.probe.site().map(|site| self.circuit.wiring.culprit(&site)) {
-                Some(Culprit::Views(views)) if views.is_empty() => resume_unwind(panic),
-                Some(Culprit::Views(views)) if panic.is::<CountOverflow>() => Err(broken(views, TOO_MANY_ROWS)),
-                Some(culprit) => Err(bug(culprit)),
-                None => resume_unwind(panic),
-            },
-        }
+        let (circuit, layout) = (self.circuit.clone(), self.layout.clone().expect("a generation has started"));
+        Footing { circuit, layout, owned: self.owned.clone(), limits: self.limits.clone(), sizes: self.sizes, room }
+    }
+
+    /// Does some of an open epoch's work, while no other task of that epoch is in the lane.
+    pub fn run(
+        &mut self,
+        epoch: Epoch,
+        probe: &Arc<Probe>,
+        task: impl FnOnce(&mut Run, &mut Lane) -> Result<(), Stop>,
+    ) -> Result<(), Halt> {
+        let mut flight = std::mem::take(self.flight(epoch));
+        self.state.enter(flight.step);
+        let outcome = self.footing().run(&mut flight, probe, |run| task(run, self));
+        *self.flight(epoch) = flight;
+        (self.stirred, self.is_torn) = (true, self.is_torn || outcome.is_err());
+        outcome
     }
 
     /// Why the stopped tables can't be read.
@@ -316,19 +373,7 @@ impl Lane {
         stops.filter(|stop| stop.is_stopped()).map(failure_of)
     }
 
-    pub fn resume(&mut self, epoch: Epoch, stage: usize, payloads: &[Bytes]) -> Result<Next, Halt> {
-        self.run(epoch, |run, state, history| run.stage(stage, payloads, state, history))?;
-        let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
-        if stage < self.circuit.depth() {
-            let members = self.layout.as_ref().expect("a generation has started").members;
-            let payloads = flight.take_payloads(stage + 1, members);
-            self.payload_bytes[stage + 1] = payloads.iter().map(Bytes::len).sum::<usize>() / members;
-            return Ok(Next::Send(payloads, flight.remaining()));
-        }
-        Ok(self.end_step(epoch))
-    }
-
-    fn end_step(&mut self, epoch: Epoch) -> Next {
+    fn end_step(&mut self, epoch: Epoch) {
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
         if !flight.is_undivided() {
             self.history.take_back(epoch);
@@ -339,18 +384,16 @@ impl Lane {
                 changes::publish(&mut self.state, &self.circuit, epoch, &mut self.history);
             }
         }
-        let next = Next::Done { late_rows: std::mem::take(&mut flight.late_rows), remaining: flight.remaining() };
         if flight.is_ending() {
             self.flights.remove(&epoch);
         }
-        next
     }
 
     /// From now on, state that would take the lane past `budget` bytes goes to sorted runs. The views' recent changes
     /// may take `history_bytes` of that.
     pub fn spill_beyond(&mut self, budget: u64, history_bytes: u64, reader: Arc<dyn RunReader>) {
         self.history.disk = Some(Arc::clone(&reader));
-        self.state.spill_beyond(budget, Arc::new(CountingReader { reader, probe: self.probe.clone() }));
+        self.state.spill_beyond(budget, Arc::new(CountingReader { reader }));
         self.history.bytes_max = Some(history_bytes as usize);
     }
 
@@ -373,12 +416,12 @@ impl Lane {
 
     /// What each owned vnode has cost since the last call.
     pub fn take_loads(&self) -> Vec<VnodeLoad> {
-        let nanos = self.circuit.costs.attribution.take_vnode_nanos();
+        let nanos = std::mem::take(&mut *self.circuit.costs.vnode_nanos.lock());
         let load = |vnode: Vnode| {
             let micros = nanos.get(vnode.index()).map_or(0, |nanos| u32::try_from(nanos / 1000).unwrap_or(u32::MAX));
             VnodeLoad { vnode, micros, state_bytes: self.size(vnode) + self.state.stored_bytes(vnode) }
         };
-        Vnode::all().zip(&self.owned).filter(|(_, owned)| **owned).map(|(vnode, _)| load(vnode)).collect()
+        Vnode::all().zip(&*self.owned).filter(|(_, owned)| **owned).map(|(vnode, _)| load(vnode)).collect()
     }
 
     /// Brings [`Lane::held`] up to date, and fits the state's caches into what is left of the memory.
@@ -393,6 +436,63 @@ impl Lane {
     pub fn in_flight(&self) -> u64 {
         self.flights.values().map(Flight::bytes).sum()
     }
+}
+
+impl Footing {
+    fn run(
+        &self,
+        flight: &mut Flight,
+        probe: &Arc<Probe>,
+        task: impl FnOnce(&mut Run) -> Result<(), Stop>,
+    ) -> Result<(), Halt> {
+        let (step, account) = (flight.step, std::mem::take(&mut flight.account));
+        probe.reset();
+        let mut run = Run::new(&self.circuit, &self.layout, &self.owned, flight, self.room, probe);
+        let work = || catch_unwind(AssertUnwindSafe(|| self.sizes.apply(|| task(&mut run))));
+        let outcome = match &self.limits {
+            Some(limits) => {
+                let (outcome, account) = blame::supervise(limits, probe, &self.circuit.wiring, step, account, work)?;
+                run.flight.account = account;
+                outcome
+            }
+            None => work(),
+        };
+        run.flight.note_hotspot(run.tally.hotspot(&self.circuit));
+        match outcome {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(Culprit::Views(run.culprits()))),
+            Ok(Err(Stop::Broken(failures)))
+                if self.limits.is_some() && !self.layout.is_frugal && failures.iter().all(is_of_batch) =>
+            {
+                let views = failures.into_iter().map(|failure| failure.view).collect();
+                Err(Halt::Costly(Fork { views, cause: ForkCause::Memory }))
+            }
+            Ok(Err(Stop::Broken(failures))) => Err(Halt::Broken(failures)),
+            Ok(Err(Stop::Malformed(reason))) => Err(Halt::Malformed(reason)),
+            Err(panic) if panic.is::<Unreadable>() => reading(|| resume_unwind(panic)),
+            // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
+            // restart undoes the epoch, and the operator's state goes with its views.
+            Err(panic) => match probe.site().map(|site| self.circuit.wiring.culprit(&site)) {
+                Some(Culprit::Views(views)) if views.is_empty() => resume_unwind(panic),
+                Some(Culprit::Views(views)) if panic.is::<CountOverflow>() => Err(broken(views, TOO_MANY_ROWS)),
+                Some(culprit) => Err(bug(culprit)),
+                None => resume_unwind(panic),
+            },
+        }
+    }
+}
+
+/// Runs something that reads state, and fails if a sorted run that it needs is gone or damaged in the store too.
+pub fn reading<T>(task: impl FnOnce() -> T) -> Result<T, Halt> {
+    catch_unwind(AssertUnwindSafe(task)).map_err(|panic| match panic.downcast::<Unreadable>() {
+        Ok(unreadable) => Halt::Malformed(unreadable.0),
+        Err(panic) => resume_unwind(panic),
+    })
+}
+
+/// Whether a node's state is of any use to these.
+fn keeps(circuit: &Circuit, backlogs: &Backlogs, node: NodeId) -> bool {
+    [ledger::NODE, narrowed::NODE].contains(&node) || circuit.find(node).is_some() || backlogs.needs(node)
 }
 
 /// The state's parts of a lane's sections, and the history's.

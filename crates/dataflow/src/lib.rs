@@ -3,6 +3,7 @@
 //! A row's way: `source` reads it from a slice; `run` pushes it through the `circuit` until it meets the sending half
 //! of an operator; the worker exchanges the payloads; the next stage receives them; and in the end a `bag` keeps the
 //! view's rows, `history` its recent changes, and the `ledger` its `errors`. `answer` reads those three.
+//! The vnodes are divided into `lanes`, and `stages` into tasks for the threads of the `crew`.
 //! `blame` finds the views or the table that keep an epoch from finishing.
 //!
 //! [`Dataflow`] is the engine of a worker, [`OneShot`] runs a single query, and [`local`] is a cluster for tests.
@@ -14,7 +15,9 @@ mod bag;
 mod blame;
 mod call_order;
 mod circuit;
+mod claimed;
 mod clock;
+mod crew;
 mod digest;
 mod engine;
 mod errors;
@@ -25,6 +28,7 @@ mod gate;
 mod history;
 mod keyed;
 mod lane;
+mod lanes;
 mod late;
 mod lean_catalog;
 mod ledger;
@@ -39,6 +43,7 @@ mod run;
 mod saving;
 mod shared_sources;
 mod source;
+mod stages;
 mod streamed;
 mod unfinished;
 mod versions;

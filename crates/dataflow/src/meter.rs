@@ -1,7 +1,8 @@
 //! What each view costs. A vertex passes its cost on to its readers in equal parts, until it ends up at sinks.
 
-use std::cell::Cell;
 use std::cmp::Reverse;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_protocol::engine::Meter;
@@ -9,9 +10,8 @@ use freshet_protocol::results::OperatorProfile;
 use freshet_protocol::status::FailingView;
 use freshet_protocol::{Epoch, TableId, ViewId};
 
-use crate::attribution::Attribution;
+use crate::attribution::VnodeNanos;
 use crate::circuit::{Circuit, Entrance, Vertex};
-use crate::full_disk;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 
@@ -25,31 +25,31 @@ const LIGHT_PARTS: u64 = 20;
 /// All that a reading needs of a circuit, kept dense: walking the vertices themselves is a cache miss for each.
 #[derive(Default)]
 pub struct Costs {
-    /// The time spent in each vertex since the last reading.
-    nanos: Vec<Cell<u64>>,
-    /// What each vertex has done since the circuit was compiled.
-    totals: Vec<Cell<Activity>>,
+    /// By vertex.
+    activities: Vec<Activity>,
     /// Whether a vertex's state is kept for the sake of views. A table is there whether or not one reads it.
     for_views: Vec<bool>,
     /// A vertex and one of its readers, in order.
     edges: Vec<(u32, u32)>,
     sinks: Vec<(ViewId, usize)>,
-    pub attribution: Attribution,
+    pub vnode_nanos: VnodeNanos,
 }
 
-/// The work of one vertex.
-#[derive(Clone, Copy, Default)]
+/// The work of one vertex since the circuit was compiled.
+#[derive(Default)]
 struct Activity {
-    nanos: u64,
-    rows_in: u64,
-    rows_out: u64,
+    nanos: AtomicU64,
+    rows_in: AtomicU64,
+    rows_out: AtomicU64,
+    /// The `nanos` at the last reading.
+    read_nanos: AtomicU64,
+    /// What its receiving half took when it was last called, with all that it emitted to.
+    last_call_nanos: AtomicU64,
 }
 
 impl Costs {
     pub fn new(vertices: &[Vertex]) -> Self {
-        let (nanos, totals) = (vec![Cell::default(); vertices.len()], vec![Cell::default(); vertices.len()]);
-        let mut costs = Self { nanos, totals, ..Self::default() };
-        costs.attribution = Attribution::new(vertices.len());
+        let mut costs = Self { activities: vertices.iter().map(|_| Activity::default()).collect(), ..Self::default() };
         for (index, vertex) in vertices.iter().enumerate() {
             let readers = vertex.outputs.iter().flat_map(|output| output.dependents(vertices));
             costs.edges.extend(readers.map(|reader| (index as u32, reader as u32)));
@@ -60,18 +60,24 @@ impl Costs {
     }
 
     pub fn charge(&self, vertex: usize, time: Duration) {
-        self.attribution.charge(vertex, time);
-        let time = time.as_nanos() as u64;
-        self.nanos[vertex].update(|nanos| nanos + time);
-        self.totals[vertex].update(|total| Activity { nanos: total.nanos + time, ..total });
+        self.activities[vertex].nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
     pub fn count_input(&self, vertex: usize, rows: usize) {
-        self.totals[vertex].update(|total| Activity { rows_in: total.rows_in + rows as u64, ..total });
+        self.activities[vertex].rows_in.fetch_add(rows as u64, Relaxed);
     }
 
     pub fn count_output(&self, vertex: usize, rows: usize) {
-        self.totals[vertex].update(|total| Activity { rows_out: total.rows_out + rows as u64, ..total });
+        self.activities[vertex].rows_out.fetch_add(rows as u64, Relaxed);
+    }
+
+    pub fn note_call(&self, vertex: usize, time: Duration) {
+        self.activities[vertex].last_call_nanos.store(time.as_nanos() as u64, Relaxed);
+    }
+
+    /// In nanoseconds.
+    pub fn last_call(&self, vertex: usize) -> u64 {
+        self.activities[vertex].last_call_nanos.load(Relaxed)
     }
 
     fn by_view(&self, mut costs: Vec<u64>) -> impl Iterator<Item = (ViewId, u64)> {
@@ -83,52 +89,97 @@ impl Costs {
     }
 }
 
-pub fn read(lanes: &mut [Lane]) -> Meter {
-    let failing = failing_views(&mut lanes[0]);
-    // All lanes run the same circuit.
-    let vertices = lanes[0].circuit.vertices.len();
-    let (mut bytes, mut nanos, mut misses) = (vec![0; vertices], vec![0; vertices], vec![0; vertices]);
-    let mut meter = Meter { failing, ..Meter::default() };
-    let mut backlog_bytes = 0;
-    for lane in lanes.iter_mut() {
-        lane.stirred = false;
-        let memory = lane.measure();
-        for (node, footprint) in lane.state.footprints() {
-            if let Some(vertex) = lane.circuit.find(node).filter(|_| footprint > 0) {
+/// What one lane holds, and has done since it was last read.
+pub struct Reading {
+    /// All lanes run the same circuit.
+    circuit: Arc<Circuit>,
+    /// Without the figures that are by view or table.
+    meter: Meter,
+    /// These three are by vertex.
+    bytes: Vec<u64>,
+    nanos: Vec<u64>,
+    misses: Vec<u64>,
+    /// No backlog makes a disk count as full, so none must hide the view that does.
+    backlog_bytes: u64,
+    is_disk_full: bool,
+}
+
+impl Lane {
+    pub fn read_meter(&mut self) -> Reading {
+        self.stirred = false;
+        let (memory, circuit, is_disk_full) = (self.measure(), self.circuit.clone(), self.state.is_disk_full());
+        let (mut bytes, mut misses) = (vec![0; circuit.vertices.len()], vec![0; circuit.vertices.len()]);
+        let mut backlog_bytes = 0;
+        for (node, footprint) in self.state.footprints() {
+            if let Some(vertex) = circuit.find(node).filter(|_| footprint > 0) {
                 bytes[vertex] += footprint;
-            } else if lane.circuit.backlogs.borrow().are_in(node) && lane.state.is_disk_full() {
-                // No backlog makes a disk count as full, so none must hide the view that does.
+            } else if is_disk_full && self.backlogs.are_in(node) {
                 backlog_bytes += footprint;
             }
         }
-        for (view, footprint) in lane.history.footprints() {
-            if let Some(sink) = lane.circuit.sinks.get(&view) {
+        for (view, footprint) in self.history.footprints() {
+            if let Some(sink) = circuit.sinks.get(&view) {
                 bytes[*sink] += footprint;
             }
         }
-        for (node, reads) in lane.state.take_misses() {
-            if let Some(vertex) = lane.circuit.find(node) {
+        for (node, reads) in self.state.take_misses() {
+            if let Some(vertex) = circuit.find(node) {
                 misses[vertex] += reads;
             }
         }
-        meter.resident_bytes += lane.held + lane.in_flight();
-        meter.bytes += lane.held + lane.in_flight() + memory.stored_bytes;
-        meter.essential_bytes += memory.essential_bytes;
-        meter.journal_bytes += memory.journal_bytes;
-        meter.wants_checkpoint |= memory.wants_checkpoint;
-        meter.has_news_for_sinks |= lane.circuit.backlogs.borrow().have_news();
-        nanos.iter_mut().zip(&lane.circuit.costs.nanos).for_each(|(sum, nanos)| *sum += nanos.take());
+        let unread = |Activity { nanos, read_nanos, .. }: &Activity| {
+            let nanos = nanos.load(Relaxed);
+            nanos - read_nanos.swap(nanos, Relaxed)
+        };
+        let nanos = circuit.costs.activities.iter().map(unread).collect();
+        let meter = Meter {
+            resident_bytes: self.held + self.in_flight(),
+            bytes: self.held + self.in_flight() + memory.stored_bytes,
+            essential_bytes: memory.essential_bytes,
+            journal_bytes: memory.journal_bytes,
+            wants_checkpoint: memory.wants_checkpoint,
+            has_news_for_sinks: self.backlogs.have_news(),
+            next_erasure: circuit.next_erasures().min_by_key(|it| it.since + it.age),
+            failing: failing_views(self),
+            ..Meter::default()
+        };
+        Reading { circuit, meter, bytes, nanos, misses, backlog_bytes, is_disk_full }
     }
-    meter.next_erasure = lanes.iter().flat_map(|lane| lane.circuit.next_erasures()).min_by_key(|it| it.since + it.age);
-    let costs = &lanes[0].circuit.costs;
-    meter.costliest = costliest(costs.by_view(nanos).map(|(view, nanos)| (view, nanos / 1000)));
-    if misses.iter().any(|reads| *reads > 0) {
-        meter.misses = costliest(costs.by_view(misses));
+}
+
+impl Reading {
+    /// The first lane's reading takes in another's.
+    pub fn plus(mut self, other: Reading) -> Reading {
+        let by_vertex =
+            [(&mut self.bytes, other.bytes), (&mut self.nanos, other.nanos), (&mut self.misses, other.misses)];
+        for (sums, amounts) in by_vertex {
+            sums.iter_mut().zip(amounts).for_each(|(sum, amount)| *sum += amount);
+        }
+        self.backlog_bytes += other.backlog_bytes;
+        let (meter, other) = (&mut self.meter, other.meter);
+        meter.resident_bytes += other.resident_bytes;
+        meter.bytes += other.bytes;
+        meter.essential_bytes += other.essential_bytes;
+        meter.journal_bytes += other.journal_bytes;
+        meter.wants_checkpoint |= other.wants_checkpoint;
+        meter.has_news_for_sinks |= other.has_news_for_sinks;
+        meter.next_erasure =
+            meter.next_erasure.into_iter().chain(other.next_erasure).min_by_key(|it| it.since + it.age);
+        self
     }
-    let total = meter.bytes.saturating_sub(backlog_bytes);
-    meter.light_tables = light_tables(&lanes[0].circuit, &bytes, total);
-    meter.hogs = hogs(lanes, bytes, total);
-    meter
+
+    /// `culprits` is as [`crate::full_disk::culprits`].
+    pub fn finish(self, culprits: impl FnOnce(usize) -> Option<Vec<ViewId>>) -> Meter {
+        let Reading { circuit, mut meter, bytes, nanos, misses, backlog_bytes, is_disk_full } = self;
+        meter.costliest = costliest(circuit.costs.by_view(nanos).map(|(view, nanos)| (view, nanos / 1000)));
+        if misses.iter().any(|reads| *reads > 0) {
+            meter.misses = costliest(circuit.costs.by_view(misses));
+        }
+        let total = meter.bytes.saturating_sub(backlog_bytes);
+        meter.light_tables = light_tables(&circuit, &bytes, total);
+        meter.hogs = hogs(&circuit, bytes, total, |join| is_disk_full.then(|| culprits(join))?);
+        meter
+    }
 }
 
 /// The views with the highest costs, in order.
@@ -146,8 +197,8 @@ pub fn profile(lanes: &[Lane]) -> Vec<OperatorProfile> {
     let mut profiles: Vec<_> =
         vertices.iter().map(|vertex| OperatorProfile { node: vertex.node.0, ..OperatorProfile::default() }).collect();
     for lane in lanes {
-        for (profile, total) in profiles.iter_mut().zip(&lane.circuit.costs.totals) {
-            let Activity { nanos, rows_in, rows_out } = total.get();
+        for (profile, total) in profiles.iter_mut().zip(&lane.circuit.costs.activities) {
+            let [nanos, rows_in, rows_out] = [&total.nanos, &total.rows_in, &total.rows_out].map(|it| it.load(Relaxed));
             profile.cpu_micros += nanos / 1000;
             profile.rows_in += rows_in;
             profile.rows_out += rows_out;
@@ -163,18 +214,21 @@ pub fn profile(lanes: &[Lane]) -> Vec<OperatorProfile> {
 
 /// The view that holds over a third of the state, or else the few views that share an operator which does. If that is a join
 /// and the disk is full, they are those that want its rows.
-fn hogs(lanes: &mut [Lane], mut bytes: Vec<u64>, total: u64) -> Vec<ViewId> {
+fn hogs(
+    circuit: &Circuit,
+    mut bytes: Vec<u64>,
+    total: u64,
+    on_full_disk: impl FnOnce(usize) -> Option<Vec<ViewId>>,
+) -> Vec<ViewId> {
     let third = total / 3;
-    for (bytes, _) in bytes.iter_mut().zip(&lanes[0].circuit.costs.for_views).filter(|(_, for_views)| !**for_views) {
+    for (bytes, _) in bytes.iter_mut().zip(&circuit.costs.for_views).filter(|(_, for_views)| !**for_views) {
         *bytes = 0;
     }
     let operator = (0..bytes.len()).max_by_key(|vertex| bytes[*vertex]).filter(|vertex| bytes[*vertex] > third);
-    let on_full_disk = operator.filter(|_| lanes[0].state.is_disk_full());
-    if let Some(views) = on_full_disk.and_then(|join| full_disk::culprits(lanes, join)) {
+    if let Some(views) = operator.and_then(on_full_disk) {
         let is_too_many = views.iter().filter(|view| !view.is_narrowing()).count() > HOGS_MAX;
         return if is_too_many { Vec::new() } else { views };
     }
-    let circuit = &lanes[0].circuit;
     if let Some((view, _)) = circuit.costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes).filter(|it| it.1 > third) {
         return vec![view];
     }
@@ -201,10 +255,11 @@ fn light_tables(circuit: &Circuit, bytes: &[u64], total: u64) -> Vec<TableId> {
     fitting.collect()
 }
 
-fn failing_views(first_lane: &mut Lane) -> Vec<FailingView> {
-    let timelines = Ledger::open(&mut first_lane.state, Epoch(0)).timelines;
+/// Only the lane that owns the ledger's vnode knows any.
+fn failing_views(lane: &mut Lane) -> Vec<FailingView> {
+    let timelines = Ledger::open(&mut lane.state, Epoch(0)).timelines;
     let failing = |id| {
-        let name = first_lane.catalog.views.get(&id)?.name.clone();
+        let name = lane.catalog.views.get(&id)?.name.clone();
         Some(FailingView { id, name, error: timelines.newest(id)?.into() })
     };
     timelines.views().into_iter().filter_map(failing).collect()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_plan::{Column, Node, Op, Plan, Table, Task, TeamCatalog, Type, View};
-use freshet_protocol::engine::{Halt, Layout, Next};
+use freshet_protocol::engine::{Halt, Layout};
 use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::step::Step;
 use freshet_protocol::work::Work;
@@ -14,11 +14,13 @@ use freshet_rows::{Batch, Changes, Codec};
 use freshet_scalar::{Code, Error};
 
 use crate::answer;
+use crate::blame::Probe;
 use crate::circuit::{Port, TOO_MANY_ROWS};
 use crate::errors::Cause;
 use crate::history::Logged;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
+use crate::run::StageInput;
 
 /// For the records of one query. Its state takes about as much again.
 const BUDGET_BYTES: u64 = 1 << 30;
@@ -29,6 +31,7 @@ const LANE_BYTES: usize = 128 << 10;
 
 pub struct OneShot {
     lane: Lane,
+    probe: Arc<Probe>,
     epoch: Epoch,
     /// Whatever the query reads becomes an append-only table.
     tables: BTreeMap<Source, TableId>,
@@ -59,15 +62,15 @@ impl OneShot {
         lane.restart(layout, |_| true, &[]);
         lane.set_catalog(Arc::new(catalog));
         let progress = lane
-            .open(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }, Step::first_of(FIRST_EPOCH))
+            .begin(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }, Step::first_of(FIRST_EPOCH))
             .map(drop);
-        Self { lane, epoch: FIRST_EPOCH, tables, codec: Codec::rows(&plan.types), progress }
+        Self { lane, probe: Arc::default(), epoch: FIRST_EPOCH, tables, codec: Codec::rows(&plan.types), progress }
     }
 
     /// Adds rows, with positive counts, to a relation that the query reads.
     pub fn feed(&mut self, source: Source, rows: Batch) {
         if let (Ok(()), Some(table)) = (&self.progress, self.tables.get(&source)) {
-            self.progress = self.lane.run(self.epoch, |run, _, _| {
+            self.progress = self.lane.run(self.epoch, &self.probe, |run, _| {
                 let source = Port { vertex: run.circuit.entrances[table].vertex, index: 0 };
                 Ok(rows.chunks().try_for_each(|rows| run.emit(source, &rows))?)
             });
@@ -121,9 +124,12 @@ impl OneShot {
 
     fn run_stages(&mut self) -> Result<(), Halt> {
         self.progress.clone()?;
-        let (mut stage, mut payloads) = (0, Vec::new());
-        while let Next::Send(next, _) = self.lane.resume(self.epoch, stage, &payloads)? {
-            (stage, payloads) = (stage + 1, next);
+        let mut payloads = Vec::new();
+        // This flushes what was fed.
+        self.lane.call(self.epoch, &self.probe, Vec::new())?;
+        for stage in 0..=self.lane.circuit.depth() {
+            payloads =
+                self.lane.run_stage(self.epoch, stage, StageInput::Payloads(payloads), &self.probe)?.payloads.concat();
         }
         Ok(())
     }
@@ -158,7 +164,7 @@ impl Incremental {
             query.epoch = query.epoch.next();
             query.progress = query
                 .lane
-                .open(&Work { epoch: query.epoch, time: now, ..Work::default() }, Step::first_of(query.epoch))
+                .begin(&Work { epoch: query.epoch, time: now, ..Work::default() }, Step::first_of(query.epoch))
                 .map(drop);
         }
         for batch in changes.batches(&self.input) {

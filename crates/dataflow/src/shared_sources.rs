@@ -78,13 +78,14 @@ impl SharedSources {
     }
 
     /// To be called when an epoch has finished, before the worker hears of it.
-    pub fn finish(&mut self, lanes: &mut [Lane], epoch: Epoch) {
+    pub fn finish(&mut self, first_lane: &mut Lane, epoch: Epoch) {
+        let lanes = std::slice::from_mut(first_lane);
         self.finished = self.finished.max(Some(epoch));
         let shared: Vec<_> =
             lock(&self.by_source).iter().map(|(source, it)| (*source, it.last_read.load(Relaxed))).collect();
         for (source, last_read) in shared {
             if epoch.0 > last_read + UNREAD_EPOCHS_MAX || refusal(lanes, source, epoch, OnError::Refuse).is_some() {
-                let withdrawn = lock(&self.by_source).remove(&source).expect("only this thread removes them");
+                let withdrawn = lock(&self.by_source).remove(&source).expect("it was listed just now");
                 withdrawn.oldest.store(u64::MAX, SeqCst);
             }
         }

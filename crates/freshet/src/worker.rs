@@ -83,11 +83,11 @@ pub async fn run(flags: Flags) -> Result<()> {
     freshet_dataflow::catch_aborts();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
-    let lanes = lanes_within(memory, threads);
-    let fuel = Fuel::of_thread(memory, lanes);
+    let started_threads = threads_within(memory, threads);
+    let fuel = Fuel::of_thread(memory, started_threads);
     let (process, closed) = (Process::default(), ClosedEngines::default());
     let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
-        let mut engine = Dataflow::new(lanes.into(), memory)
+        let mut engine = Dataflow::new(started_threads.into(), memory)
             .in_team(replica.team.clone())
             .supervised(flags.view_cpu_limit, overdraft)
             .swapping_if(freshet_allocator::Swap::is_in_use);
@@ -148,10 +148,10 @@ fn exit_after_panic(panic: Box<dyn std::any::Any + Send>) -> Exit {
 }
 
 /// How many of the threads are started. Each keeps a heap of its own, whose free pages can't be swapped out.
-fn lanes_within(memory: u64, threads: u16) -> u16 {
-    const LANES_MIN: u64 = 4;
-    const LANE_BYTES: u64 = 8 << 20;
-    (LANES_MIN + memory / LANE_BYTES).min(threads.into()) as u16
+fn threads_within(memory: u64, threads: u16) -> u16 {
+    const THREADS_MIN: u64 = 4;
+    const THREAD_BYTES: u64 = 8 << 20;
+    (THREADS_MIN + memory / THREAD_BYTES).min(threads.into()) as u16
 }
 
 /// Runs a task whose threads are to give way to all others. A thread inherits the priority of the one that starts it.

@@ -36,7 +36,7 @@ pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
 pub use operator::*;
-pub use records::{Neighbours, Outbox, Payloads, Record, Records};
+pub use records::{Neighbours, Outbox, Payloads, Record, Records, divide_payloads};
 pub use stored::StoredInput;
 pub use watermark::Watermarks;
 

@@ -70,6 +70,26 @@ impl Payloads {
         Self((0..members).map(|_| Payload { bytes: Vec::new(), expected_bytes: bytes, run: None }).collect())
     }
 
+    #[inline(always)]
+    fn put(&mut self, node: NodeId, owners: &[Rank], vnode: Vnode, parts: &[&[u8]]) {
+        let len = parts.iter().map(|part| part.len()).sum::<usize>();
+        let payloads = match owners.get(vnode.index()) {
+            Some(owner) => std::slice::from_mut(&mut self.0[owner.index()]),
+            None => &mut self.0[..],
+        };
+        for payload in payloads {
+            if payload.run.is_none_or(|(last, start)| last != node || payload.bytes.len() - start > RUN_BYTES_MAX) {
+                payload.start_run(node);
+            }
+            let bytes = &mut payload.bytes;
+            varint::put_prefix(bytes, vnode.0.to_le_bytes(), size_of::<Vnode>());
+            varint::put(bytes, len as u64);
+            for part in parts {
+                freshet_state::append(bytes, part);
+            }
+        }
+    }
+
     /// The bytes that have been allocated and not filled yet.
     pub fn spare_bytes(&self) -> usize {
         self.0.iter().map(|payload| payload.bytes.capacity() - payload.bytes.len()).sum()
@@ -79,6 +99,19 @@ impl Payloads {
         self.0.iter_mut().for_each(Payload::end_run);
         self.0.into_iter().map(|payload| payload.bytes.into()).collect()
     }
+}
+
+/// Divides payloads into so many, by the owners of their records' vnodes. Each gets the records for [`Vnode::SHARED`].
+pub fn divide_payloads(payloads: &[Bytes], owners: &[Rank], parts: usize) -> Result<Vec<Bytes>, Malformed> {
+    let bytes: usize = payloads.iter().map(Bytes::len).sum();
+    let mut divided = Payloads::new(parts, (bytes + bytes / 4) / parts);
+    for mut payload in payloads.iter().map(|payload| &payload[..]) {
+        while !payload.is_empty() {
+            let (node, records) = Records::take(&mut payload)?;
+            records.visit(|Record { vnode, bytes }| divided.put(node, owners, vnode, &[bytes]))?;
+        }
+    }
+    Ok(divided.finish())
 }
 
 /// Where a sending half writes.
@@ -189,24 +222,9 @@ impl<'a> Outbox<'a> {
     /// Sends these parts, end to end, as one record. Every worker gets one for [`Vnode::SHARED`].
     #[inline]
     pub fn send(&mut self, vnode: Vnode, parts: &[&[u8]]) {
-        let len = parts.iter().map(|part| part.len()).sum::<usize>();
-        let payloads = match self.owners.get(vnode.index()) {
-            Some(owner) => std::slice::from_mut(&mut self.payloads.0[owner.index()]),
-            None => &mut self.payloads.0[..],
-        };
-        for payload in payloads {
-            if payload.run.is_none_or(|(node, start)| node != self.node || payload.bytes.len() - start > RUN_BYTES_MAX)
-            {
-                payload.start_run(self.node);
-            }
-            let bytes = &mut payload.bytes;
-            varint::put_prefix(bytes, vnode.0.to_le_bytes(), size_of::<Vnode>());
-            varint::put(bytes, len as u64);
-            for part in parts {
-                freshet_state::append(bytes, part);
-            }
-            self.sent += 3 + len;
-        }
+        let copies = if vnode == Vnode::SHARED { self.payloads.0.len() } else { 1 };
+        self.sent += copies * (3 + parts.iter().map(|part| part.len()).sum::<usize>());
+        self.payloads.put(self.node, self.owners, vnode, parts);
     }
 
     /// As [`Outbox::send`] of these three parts, and quicker if they are short.

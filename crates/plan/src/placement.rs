@@ -21,8 +21,8 @@ const JOIN_WIDTH_MAX: u16 = 4;
 /// An aggregate with countless keys uses this many times as many vnodes as one with few.
 const AGGREGATE_SPREAD_MAX: u16 = 16;
 const INDEX_VNODES: u16 = 256;
-/// A pool's width doubles from twice this many workers on, up to [`WIDTH_MAX`].
-const WORKERS_PER_WIDTH: usize = 16;
+/// A pool's width doubles from twice this many threads on, up to [`WIDTH_MAX`].
+const THREADS_PER_WIDTH: usize = 16;
 const WIDTH_MAX: usize = 32;
 
 /// How many times as many vnodes as in a small pool new state should use. It is a power of two.
@@ -32,8 +32,8 @@ pub struct Width(u16);
 impl Width {
     pub const SMALL: Self = Self(1);
 
-    pub fn of_pool(workers: usize) -> Self {
-        Self(1 << (workers / WORKERS_PER_WIDTH).clamp(1, WIDTH_MAX).ilog2())
+    pub fn of_pool(threads: usize) -> Self {
+        Self(1 << (threads / THREADS_PER_WIDTH).clamp(1, WIDTH_MAX).ilog2())
     }
 }
 

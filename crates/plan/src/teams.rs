@@ -17,7 +17,7 @@ pub struct Teams {
     pub adopted: Generation,
     /// A split or a merge has been taken back, and none begins before this time.
     pub resting_until: Timestamp,
-    /// How many workers each pool had when this version was planned.
+    /// How many threads each pool's workers had when this version was planned.
     pub pool_workers: BTreeMap<Name, usize>,
 }
 

@@ -12,6 +12,7 @@
 //!   [`Work::builds_on_finished_epochs`], begins only when all earlier epochs have finished.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -116,10 +117,9 @@ pub trait Engine: Send {
         None
     }
 
-    /// By how much CPU time the engine's other threads have outlasted the calling one since the last call. The calling
-    /// thread has waited that long for work, and not for a processor.
-    fn take_awaited_cpu_time(&mut self) -> std::time::Duration {
-        std::time::Duration::ZERO
+    /// For how long the calling thread has waited since the last call for the engine's other threads, and not for a processor.
+    fn take_awaited_time(&mut self) -> Duration {
+        Duration::ZERO
     }
 
     /// What each owned vnode has cost since the last call.
@@ -129,6 +129,11 @@ pub trait Engine: Send {
 
     /// A handle by which another thread can answer some questions, whatever the engine is doing.
     fn concurrent_reader(&self) -> Option<Box<dyn ConcurrentReader>> {
+        None
+    }
+
+    /// If it has several threads, a handle by which stages run beside each other, and beside all other calls.
+    fn concurrent_stages(&self) -> Option<Box<dyn ConcurrentStages>> {
         None
     }
 
@@ -143,6 +148,37 @@ pub trait ConcurrentReader: Send {
     /// As [`Engine::answer`], or `None` if the engine itself must be asked. The reply is for the engine's layout at the
     /// time, so the caller must discard it if the engine may have been restarted since the question came.
     fn answer(&mut self, question: &Question) -> Option<Reply>;
+}
+
+/// Starts stages without waiting for them. The order of calls is that of [`Engine`], in which a stage has run once its
+/// [`StageEnd`] has been called. If one halts, all that are running or start later end with the same [`Halt`].
+pub trait ConcurrentStages: Send {
+    /// If not, the epoch changes the dataflow or feeds a build, and needs [`Engine::begin`].
+    fn can_begin(&self, work: &Work) -> bool;
+
+    /// As [`Engine::begin`].
+    fn begin(&mut self, work: Work, step: Step, slices: Vec<Bytes>, end: StageEnd);
+
+    /// As [`Engine::resume`]. Another thread calls `payloads`, which may take long.
+    fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: LazyPayloads, end: StageEnd);
+
+    /// Since the last call.
+    fn take_times(&mut self) -> ThreadTimes;
+}
+
+pub type LazyPayloads = Box<dyn FnOnce() -> Vec<Bytes> + Send>;
+
+/// Takes a stage's outcome, and the operator that it spent the most time in. It is dropped uncalled if the engine panics.
+pub type StageEnd = Box<dyn FnOnce(Result<Next, Halt>, Option<Hotspot>) + Send>;
+
+/// What an engine's threads have done, but for the one that calls it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadTimes {
+    /// For how long any of them had a task.
+    pub busy: Duration,
+    /// The sums over the tasks that have ended.
+    pub wall: Duration,
+    pub cpu: Duration,
 }
 
 /// Watches an engine from outside, while it runs a stage of an epoch.

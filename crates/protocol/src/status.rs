@@ -247,6 +247,7 @@ pub struct WorkerStatus {
     /// Those in which it owns vnodes, with a `+` after the name for twin B. The figures below are for all of them together.
     pub teams: Vec<Name>,
     pub state: WorkerState,
+    pub threads: u16,
     pub vnodes: u16,
     pub weight: f64,
     /// The share of its time that it lately spent computing.

@@ -193,7 +193,7 @@ impl State {
     pub fn balance_memory(&mut self, other_bytes: u64) -> Memory {
         let survey = self.survey(other_bytes);
         let left = self.share(CACHED_PERCENT).saturating_sub(survey.pinned_bytes);
-        let of_operators: usize = self.vnodes.operator_caches.get_mut().values().sum();
+        let of_operators: usize = self.vnodes.operator_caches.lock().values().sum();
         let room = left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize;
         self.vnodes.disk.limit_caches(room.saturating_sub(of_operators));
         let can_be_freed = self.excess(&survey) + survey.journal_bytes;

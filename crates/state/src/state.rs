@@ -1,4 +1,4 @@
-//! Every table of one worker thread.
+//! Every table of one lane of a worker.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
@@ -10,6 +10,7 @@ use freshet_protocol::{VNODES, Vnode};
 use smallvec::SmallVec;
 
 use crate::gauge::Gauge;
+use crate::loan::Borrowers;
 use crate::shared::{OpenTable, OwnedTable, SharedTable};
 use crate::table::{Kind, Table, TableName, VnodeSet, Vnodes};
 use crate::{Bag, Index, Map};
@@ -24,6 +25,7 @@ const _: () =
 pub struct State {
     pub(crate) nodes: BTreeMap<NodeId, Node>,
     pub(crate) vnodes: Vnodes,
+    pub(crate) borrowers: Borrowers,
     /// The memory beyond which it spills, if it may.
     pub(crate) budget: Option<u64>,
     /// It keeps to one part in so many of that for now.
@@ -45,14 +47,26 @@ pub(crate) struct Node {
     gauges: RefCell<SmallVec<[Gauge; 1]>>,
     /// The first step without it. Its tables stay for as long as an earlier one can be returned to.
     pub dropped: Option<Step>,
+    /// Its tables are in a [`crate::Loan`].
+    pub is_lent: bool,
 }
 
 impl Node {
+    pub fn lend(&mut self) -> Node {
+        assert!(!self.is_lent, "the node is lent already");
+        std::mem::replace(self, Node { dropped: self.dropped, is_lent: true, ..Node::default() })
+    }
+
+    pub fn take_back(&mut self, node: Node) {
+        *self = Node { dropped: self.dropped, ..node };
+    }
+
     pub fn table(&self, name: TableName) -> OpenTable<'_> {
         self.owned_table(name).open()
     }
 
     fn owned_table(&self, name: TableName) -> &OwnedTable {
+        assert!(!self.is_lent, "{name:?} is lent to another thread");
         self.gauges.borrow_mut().clear();
         let cell = &self.tables[name.kind() as usize][usize::from(name.slot())];
         cell.get_or_init(|| {
@@ -72,6 +86,7 @@ impl Node {
 
     /// Those that were ever opened, in the order of their names.
     pub fn tables(&self) -> impl Iterator<Item = OpenTable<'_>> {
+        assert!(!self.is_lent, "the node is lent to another thread");
         self.gauges.borrow_mut().clear();
         self.opened_tables().map(OwnedTable::open)
     }
@@ -87,6 +102,7 @@ impl Node {
 
     /// As [`Node::tables`], but other threads can read a shared table meanwhile.
     pub fn tables_to_read(&self) -> impl Iterator<Item = impl Deref<Target = Table>> {
+        assert!(!self.is_lent, "the node is lent to another thread");
         self.opened_tables().map(OwnedTable::read)
     }
 }
@@ -96,12 +112,12 @@ impl Node {
 /// Any number may be open at once, but each only once. Each kind of table has slots of its own.
 #[derive(Clone, Copy)]
 pub struct Tables<'a> {
-    id: NodeId,
-    node: &'a Node,
-    vnodes: &'a Vnodes,
-    step: Step,
-    oldest: Step,
-    cache_bytes_max: usize,
+    pub(crate) id: NodeId,
+    pub(crate) node: &'a Node,
+    pub(crate) vnodes: &'a Vnodes,
+    pub(crate) step: Step,
+    pub(crate) oldest: Step,
+    pub(crate) cache_bytes_max: usize,
 }
 
 impl<'a> Tables<'a> {
@@ -148,14 +164,14 @@ impl<'a> Tables<'a> {
 
     /// How much memory the node may hold in a cache of its own: what the others leave, or else an equal part.
     pub fn cache_room(&self) -> usize {
-        let caches = self.vnodes.operator_caches.borrow();
+        let caches = self.vnodes.operator_caches.lock();
         let others: usize = caches.iter().filter(|(node, _)| **node != self.id).map(|(_, bytes)| bytes).sum();
         self.cache_bytes_max.saturating_sub(others).max(self.cache_bytes_max / caches.len().max(1))
     }
 
     /// Counts the node's cache against the budget, until the operators are next made anew.
     pub fn hold_cache(&self, bytes: usize) {
-        self.vnodes.operator_caches.borrow_mut().insert(self.id, bytes);
+        self.vnodes.operator_caches.lock().insert(self.id, bytes);
     }
 
     /// Whether the vnode is owned here. [`Vnode::SHARED`] always is.
@@ -206,6 +222,7 @@ impl State {
         (self.running, self.oldest) = (Step::default(), checkpoint);
         let gone = VnodeSet::of(Vnode::all().chain([Vnode::SHARED]).filter(|vnode| !kept[vnode.index()]));
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
+        self.borrowers.follow(&self.vnodes.owned);
         for node in self.nodes.values_mut() {
             // Even an older mark may be wrong by now: the node may have been born since, in epochs not run here.
             node.dropped = None;
@@ -229,7 +246,7 @@ impl State {
     /// Older sections may bring a dropped node back, so this is due in a generation's first epoch too.
     pub fn retain_nodes(&mut self, step: impl Into<Step>, live: impl Fn(NodeId) -> bool) {
         let step = self.resolve(step.into());
-        self.vnodes.operator_caches.get_mut().clear();
+        self.vnodes.operator_caches.lock().clear();
         for (id, node) in &mut self.nodes {
             // A node that was undone to before its first epoch is not live for a while, and then is again.
             node.dropped = if live(*id) { None } else { node.dropped.or(Some(step)) };
@@ -256,7 +273,7 @@ impl State {
     /// About how many bytes it takes to save the whole vnode. Of its sorted runs, that has only the descriptions.
     pub fn size(&self, vnode: Vnode) -> u64 {
         let descriptions = self.vnodes.disk.stacks.get(vnode.index()).map_or(0, |stack| stack.footprint);
-        (self.vnodes.sizes[vnode.index()].get() + descriptions) as u64
+        (self.borrowers.size(&self.vnodes.sizes, vnode) + descriptions) as u64
     }
 
     /// The memory of the nodes that have been dropped, and not yet forgotten.

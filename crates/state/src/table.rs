@@ -1,17 +1,20 @@
 //! What maps and indexes have in common: shards, a journal, and the bookkeeping of their sizes.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use freshet_plan::NodeId;
 use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, VNODES, Vnode};
+use parking_lot::Mutex;
 
 use crate::backlog::Marks;
 use crate::disk::{Disk, SMALL_BYTES_MAX, Stored};
 use crate::journal::{Change, Journal};
 use crate::key::{Key, PREFETCH_KEYS, SPILLED_PREFETCH_KEYS};
+use crate::loan::SizeColumn;
 use crate::record::{Reader, Record};
 use crate::run::Run;
 use crate::shard::{Shard, Shards, Weight};
@@ -88,23 +91,22 @@ impl TableName {
 /// What is known of each vnode, [`Vnode::SHARED`] included, over all tables.
 pub(crate) struct Vnodes {
     pub owned: Box<[bool]>,
-    pub sizes: Box<[Cell<usize>]>,
+    pub sizes: SizeColumn,
     /// The length of the last section of changes.
     pub last_changes: Box<[Cell<usize>]>,
     pub disk: Disk,
     /// As each node has told [`crate::Tables::hold_cache`].
-    pub operator_caches: RefCell<BTreeMap<NodeId, usize>>,
+    pub operator_caches: Arc<Mutex<BTreeMap<NodeId, usize>>>,
 }
 
 impl Default for Vnodes {
     fn default() -> Self {
-        let zeros = || vec![Cell::new(0); VNODES + 1].into();
         Self {
             owned: vec![true; VNODES + 1].into(),
-            sizes: zeros(),
-            last_changes: zeros(),
+            sizes: SizeColumn::default(),
+            last_changes: vec![Cell::new(0); VNODES + 1].into(),
             disk: Disk::default(),
-            operator_caches: RefCell::default(),
+            operator_caches: Arc::default(),
         }
     }
 }
@@ -240,7 +242,7 @@ impl Table {
         let result = change(shard, &mut self.journal, &mut self.scratch);
         let after = shard.weight();
         self.weight.adjust(before, after);
-        vnodes.sizes[vnode.index()].update(|size| size + after.size - before.size);
+        vnodes.sizes.replace(vnode, before.size, after.size);
         result
     }
 
@@ -285,7 +287,7 @@ impl Table {
     pub fn take_shard(&mut self, vnodes: &Vnodes, vnode: Vnode) -> Option<Shard> {
         let shard = self.shards.remove(vnode)?;
         self.weight.adjust(shard.weight(), Weight::default());
-        vnodes.sizes[vnode.index()].update(|size| size - shard.weight().size);
+        vnodes.sizes.replace(vnode, shard.weight().size, 0);
         Some(shard)
     }
 

@@ -1,7 +1,7 @@
 use std::task::{Context, Poll};
 
 use freshet_protocol::control::{CpuQuota, Pace};
-use freshet_protocol::engine::{Engine, Inspection};
+use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
@@ -18,6 +18,11 @@ pub trait Compute: Send {
     /// pass afterwards.
     fn poll_paid(&mut self, _cx: &mut Context<'_>) -> Poll<()> {
         Poll::Ready(())
+    }
+
+    /// If stages can run beside each other and beside the jobs, what starts them.
+    fn concurrent_stages(&mut self) -> Option<&mut dyn ConcurrentStages> {
+        None
     }
 
     /// Has a question answered beside the jobs, by a [`freshet_protocol::engine::ConcurrentReader`]. If no reply comes

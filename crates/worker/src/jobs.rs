@@ -25,8 +25,8 @@ use tokio::time::Instant;
 use crate::checkpoint::{Captured, Capturing, Destination, Save};
 use crate::member::{Io, Member, Phase};
 use crate::node::Worker;
-use crate::pipeline::Runnable;
 use crate::spilling::Merging;
+use crate::stages;
 
 /// A worker that is short of memory keeps the epochs before its last checkpoint readable only for this long.
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
@@ -91,8 +91,8 @@ pub(crate) enum Outcome {
 
 /// What the engine gives back for a job.
 pub(crate) struct Finished {
-    outcome: Outcome,
-    hotspot: Option<Hotspot>,
+    pub outcome: Outcome,
+    pub hotspot: Option<Hotspot>,
 }
 
 pub(crate) type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
@@ -109,8 +109,7 @@ impl Worker {
             .or_else(|| self.save())
             .or_else(|| self.continue_save(false))
             .or_else(|| self.compute_stage())
-            .or_else(|| self.continue_save(true))
-            .or_else(|| self.background());
+            .or_else(|| self.stages.is_empty().then(|| self.continue_save(true).or_else(|| self.background()))?);
         let Some(task) = task else { return };
         let (sender, outcome) = oneshot::channel();
         self.job = Some((self.generation, outcome));
@@ -121,7 +120,7 @@ impl Worker {
         }));
     }
 
-    pub(crate) fn finished(&mut self, generation: Generation, Finished { outcome, hotspot }: Finished) {
+    pub(crate) fn finished(&mut self, generation: Generation, began: Instant, Finished { outcome, hotspot }: Finished) {
         let activity = match &outcome {
             Outcome::Ran(epoch, stage, _) => Activity::Stage(*epoch, *stage, hotspot),
             Outcome::Saving(_) | Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
@@ -129,7 +128,7 @@ impl Worker {
             Outcome::Done(_) => Activity::Load,
             Outcome::Metered(_) | Outcome::Loads(_) | Outcome::Trimmed(_) => Activity::Housekeeping,
         };
-        self.timeline.note(activity, self.job_began);
+        self.timeline.note(activity, began);
         self.computed(generation, outcome);
     }
 
@@ -184,7 +183,7 @@ impl Worker {
     }
 
     /// A member whose engine can be asked about its finished epochs.
-    fn sound_member(&mut self) -> Option<&mut Member> {
+    pub(crate) fn sound_member(&mut self) -> Option<&mut Member> {
         let halted = |member: &Member| member.fault.as_ref().is_some_and(Fault::has_halted_the_engine);
         self.member.as_mut().filter(|member| member.is_running() && !halted(member))
     }
@@ -314,26 +313,8 @@ impl Worker {
 
     fn compute_stage(&mut self) -> Option<Task> {
         self.vote();
-        let Member { pipeline, exchange, needs_pause, .. } =
-            self.sound_member().filter(|member| member.fault.is_none())?;
-        match pipeline.next(exchange, *needs_pause)? {
-            Runnable::Begin(part, fetched) => task(move |engine| {
-                let work = &part.work;
-                let _span = tracing::info_span!("stage", epoch = %work.epoch, stage = 0).entered();
-                let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
-                let step = ready.and_then(|()| engine.begin(work, part.step, fetched.slices)).and_then(|step| {
-                    for (kept, parcel) in fetched.restores {
-                        engine.restore(work.epoch, kept, &parcel.loads)?;
-                    }
-                    Ok(step)
-                });
-                Outcome::Ran(work.epoch, Stage(0), step)
-            }),
-            Runnable::Resume(epoch, stage, arrivals) => task(move |engine| {
-                let _span = tracing::info_span!("stage", %epoch, stage = stage.0).entered();
-                Outcome::Ran(epoch, stage, engine.resume(epoch, stage, arrivals.into_payloads()))
-            }),
-        }
+        let stage = self.next_stage()?;
+        task(|engine| stages::run(engine, stage))
     }
 
     fn background(&mut self) -> Option<Task> {

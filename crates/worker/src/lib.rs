@@ -28,6 +28,7 @@ mod questions;
 mod rates;
 mod seats;
 mod spilling;
+mod stages;
 mod store_probe;
 #[cfg(test)]
 mod tests_of_holdings;

@@ -67,6 +67,8 @@ pub struct Member {
     pub began: Instant,
     catalog: Option<LastCatalog>,
     pub pipeline: Pipeline,
+    /// One that the pipeline has given out, and that needs a job.
+    pub held_stage: Option<crate::pipeline::Runnable>,
     pub exchange: Exchange,
     pub peers: Peers,
     pub io: FuturesUnordered<BoxFuture<'static, Io>>,
@@ -150,6 +152,7 @@ impl Member {
             upload_turn: Instant::now(),
             merging: None,
             fault: None,
+            held_stage: None,
             suspect: None,
             assignment,
         };

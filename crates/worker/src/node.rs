@@ -30,6 +30,7 @@ use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
 use crate::rates::ViewRates;
 use crate::spilling::CacheOrders;
+use crate::stages::RunningStages;
 use crate::store_probe::StoreProbe;
 use crate::timeline::Timeline;
 use crate::vitals::{Pulse, TICK};
@@ -58,6 +59,7 @@ pub(crate) struct Worker {
     /// The job that the engine has, and the generation for which it was started.
     pub job: Option<(Generation, oneshot::Receiver<Finished>)>,
     pub job_began: Instant,
+    pub stages: RunningStages,
     pub timeline: Timeline,
     /// For the leader, beside the progress and the heartbeats.
     pub reports: Vec<Report>,
@@ -172,13 +174,14 @@ async fn work(
         }
         // Framing a large result takes long if it must be swapped in. The leader's ticks must not queue behind that.
         may_frame = !has_more_to_send;
-        let Worker { network, compute, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
+        let Worker { network, compute, job, stages, member, loader, holdings, cache_orders, questions, .. } =
+            &mut worker;
         tokio::select! {
             biased;
             () = &mut shutdown => worker.config.process.drain(),
             () = &mut next_tick => {
                 let now = Instant::now();
-                worker.tick(now, pulse.tick(now, worker.job.is_some()));
+                worker.tick(now, pulse.tick(now, worker.job.is_some() || !worker.stages.is_empty()));
                 if worker.member.is_none() && worker.config.replica.is_first() && worker.config.process.has_other_seats() {
                     pulse.relax(now);
                 }
@@ -198,6 +201,7 @@ async fn work(
             }
             () = &mut probe => *worker.config.process.store_probe() = StoreProbe::Served(Instant::now()),
             wake = poll_fn(|cx| poll_job(cx, &mut **compute, job)) => worker.wake(wake),
+            (generation, began, stage) = poll_fn(|cx| stages.poll_end(cx)) => worker.finished(generation, began, stage),
             (peer, query, reply) = poll_fn(|cx| questions.poll_read(cx)) => worker.finish_read(peer, query, reply),
             event = leader.recv(network) => match event {
                 LinkEvent::Connecting => {
@@ -270,6 +274,7 @@ impl Worker {
             compute,
             job: None,
             job_began: now,
+            stages: RunningStages::default(),
             reports: Vec::new(),
             housekeeping: Housekeeping::new(now),
             chores: [Chore::empty_engine()].into(),
@@ -343,7 +348,7 @@ impl Worker {
     fn wake(&mut self, wake: Wake) {
         let is_input = matches!(wake, Wake::Io(Io::Fetched(..)));
         match wake {
-            Wake::Computed(generation, finished) => return self.finished(generation, finished),
+            Wake::Computed(generation, finished) => return self.finished(generation, self.job_began, finished),
             Wake::Loaded(Ok(())) => {}
             Wake::Loaded(Err(error)) => {
                 self.complain(&error);
@@ -416,7 +421,8 @@ impl Worker {
     fn watch_engine(&mut self, now: Instant) {
         let Inspection { suspect, occupation, has_advanced, lost } = self.compute.inspect();
         // What is found in a job of an earlier generation says nothing about this one.
-        let is_current = self.job.as_ref().is_none_or(|(generation, _)| *generation == self.generation);
+        let is_current = self.job.as_ref().is_none_or(|(generation, _)| *generation == self.generation)
+            && self.stages.are_of(self.generation);
         let mut member = self.member.as_mut().filter(|_| is_current);
         self.vitals.occupation = occupation.filter(|_| member.is_some());
         if let Some(member) = &mut member {
@@ -480,6 +486,7 @@ impl Worker {
     fn advance(&mut self, may_frame: bool) {
         self.progress.draining = self.config.process.is_draining();
         self.direct_loader();
+        self.start_stages();
         if self.job.is_none() {
             self.start_job();
         }

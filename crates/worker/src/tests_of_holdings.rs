@@ -160,7 +160,7 @@ impl Bench {
     fn finish_job(&mut self) {
         if let Some((generation, mut outcome)) = self.worker.job.take() {
             self.jobs.recv().unwrap()(&mut self.engine);
-            self.worker.finished(generation, outcome.try_recv().unwrap());
+            self.worker.finished(generation, self.worker.job_began, outcome.try_recv().unwrap());
         }
     }
 

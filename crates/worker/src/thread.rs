@@ -1,4 +1,4 @@
-//! Runs the engine on a thread, and measures how fast that thread gets on.
+//! Runs the engine on a thread, and measures how fast that and the engine's other threads get on.
 
 use std::hint::black_box;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use freshet_net::{cpu_quota, process_cpu_time, process_usage, thread_cpu_time};
 use freshet_protocol::control::{CpuQuota, Pace};
-use freshet_protocol::engine::{Engine, Inspection, Watchdog};
+use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
@@ -31,6 +31,8 @@ const STACK_BYTES: usize = 64 * 1024 * 1024;
 struct Tally {
     wall: Duration,
     cpu: Duration,
+    /// The same since the last probe.
+    unprobed: Times,
     /// For reads of sorted runs.
     waited: Duration,
     /// When the running job began, or was last tallied.
@@ -47,6 +49,11 @@ struct Tally {
 }
 
 impl Tally {
+    fn add(&mut self, wall: Duration, cpu: Duration) {
+        (self.wall, self.cpu) = (self.wall + wall, self.cpu + cpu);
+        (self.unprobed.wall, self.unprobed.cpu) = (self.unprobed.wall + wall, self.unprobed.cpu + cpu);
+    }
+
     fn begin(&mut self, now: Instant) {
         (self.running, self.submitted) = (Some(now), None);
     }
@@ -66,6 +73,7 @@ pub struct ComputeThread {
     thread: Option<JoinHandle<()>>,
     closed: ClosedEngines,
     lookups: Option<LookupThread>,
+    stages: Option<Box<dyn ConcurrentStages>>,
     tally: Arc<Mutex<Tally>>,
     since: Instant,
     /// Wall time over CPU time, of the latest jobs.
@@ -92,7 +100,7 @@ impl ComputeThread {
         cache: Option<Arc<DiskCache>>,
         closed: ClosedEngines,
     ) -> std::io::Result<ComputeThread> {
-        let watchdog = engine.watchdog();
+        let (watchdog, stages) = (engine.watchdog(), engine.concurrent_stages());
         let lookups = engine.concurrent_reader().map(LookupThread::spawn).transpose()?;
         let (jobs, queue) = sync_channel::<Job>(1);
         let shared = Arc::new(Mutex::new(Tally::default()));
@@ -100,13 +108,14 @@ impl ComputeThread {
         let thread = std::thread::Builder::new().name("engine".into()).stack_size(STACK_BYTES).spawn(move || {
             let tally = || shared.lock().expect("tallying can't panic");
             let mut next_probe = Instant::now();
-            let (mut throttling, mut jobs, mut queued) = (Throttling::default(), Times::default(), Duration::ZERO);
+            let (mut throttling, mut queued) = (Throttling::default(), Duration::ZERO);
             loop {
                 if Instant::now() >= next_probe {
                     let earlier = std::mem::replace(&mut queued, queue_time().unwrap_or_default());
-                    jobs.queued = queued.saturating_sub(earlier);
+                    let jobs =
+                        Times { queued: queued.saturating_sub(earlier), ..std::mem::take(&mut tally().unprobed) };
                     tally().queued = jobs.queued;
-                    let stopped_share = throttling.measure(std::mem::take(&mut jobs), spin);
+                    let stopped_share = throttling.measure(jobs, spin);
                     tally().stopped_share = stopped_share;
                     let took = probe();
                     tally().probe = took;
@@ -123,10 +132,8 @@ impl ComputeThread {
                 let mut tally = tally();
                 let untallied = tally.running.take().map(|since| since.elapsed());
                 tally.busy += untallied.unwrap_or_default();
-                // A hot key may keep another of the engine's threads busy while this one waits.
-                let (wall, cpu) = (wall.elapsed(), thread_cpu_time() - cpu + engine.take_awaited_cpu_time());
-                (tally.wall, tally.cpu) = (tally.wall + wall, tally.cpu + cpu);
-                (jobs.wall, jobs.cpu) = (jobs.wall + wall, jobs.cpu + cpu);
+                // The threads that it has waited for are tallied by themselves.
+                tally.add(wall.elapsed().saturating_sub(engine.take_awaited_time()), thread_cpu_time() - cpu);
             }
         })?;
         Ok(ComputeThread {
@@ -135,6 +142,7 @@ impl ComputeThread {
             thread: Some(thread),
             closed,
             lookups,
+            stages,
             tally,
             since: Instant::now(),
             stretch: 1.0,
@@ -162,6 +170,10 @@ impl Compute for ComputeThread {
         self.jobs.send(job).expect("the engine's thread outlives the worker");
     }
 
+    fn concurrent_stages(&mut self) -> Option<&mut dyn ConcurrentStages> {
+        Some(self.stages.as_deref_mut()?)
+    }
+
     fn read_concurrently(&mut self, question: &Question) -> Option<oneshot::Receiver<Reply>> {
         self.lookups.as_ref()?.ask(question)
     }
@@ -170,7 +182,9 @@ impl Compute for ComputeThread {
         let now = Instant::now();
         let mut tally = self.tally.lock().expect("tallying can't panic");
         let running = tally.take_running(self.since, now);
-        let busy = std::mem::take(&mut tally.busy) + running.unwrap_or_default();
+        let others = self.stages.as_mut().map(|stages| stages.take_times()).unwrap_or_default();
+        tally.add(others.wall, others.cpu);
+        let busy = others.busy.max(std::mem::take(&mut tally.busy) + running.unwrap_or_default());
         tally.waited += self.cache.as_ref().map(|cache| cache.take_waited()).unwrap_or_default();
         let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
         let before = std::mem::replace(&mut self.process_cpu, process_cpu_time());

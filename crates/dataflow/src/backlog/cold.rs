@@ -15,8 +15,7 @@ const WARM_BYTES_MIN: u64 = 64 << 10;
 /// The fronts of all queues may take about `warm_bytes` together.
 pub fn cold_runs(lanes: &mut [Lane], warm_bytes: u64) -> ColdRuns {
     let (mut extents, mut of_backlogs, mut all, of_lane) = (Vec::new(), 0, 0, warm_bytes / lanes.len() as u64);
-    for Lane { circuit, state, owned, .. } in lanes {
-        let backlogs = circuit.backlogs.get_mut();
+    for Lane { backlogs, state, owned, .. } in lanes {
         let (nodes, mut fronts) = (Vec::from_iter(backlogs.all.iter().map(|it| node_of_rows(it.id))), Vec::new());
         for &node in &nodes {
             let queues = Queues::open(state.tables(node, Epoch(0)));

@@ -18,7 +18,6 @@ mod lineage;
 mod queue;
 mod read;
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_operators::Record;
@@ -34,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use self::bad_row::cause_of_error;
 pub use self::cold::cold_runs;
 pub use self::doubts::Doubts;
-use self::doubts::Ways;
+pub use self::doubts::Ways;
 use self::gaps::Gaps;
 use self::queue::{Head, Kind, Queues};
 pub use self::read::answer;
@@ -105,13 +104,11 @@ impl Following {
     }
 }
 
-/// One thread's work on the backlogs, for as long as its circuit lasts.
+/// One lane's work on the backlogs, for as long as its circuit lasts.
 #[derive(Default)]
 pub struct Backlogs {
     all: Vec<Backlog>,
     owned: Vec<Vnode>,
-    /// Worked out when the first error needs them.
-    ways: OnceCell<Ways>,
 }
 
 struct Backlog {
@@ -191,7 +188,7 @@ impl Backlogs {
             }
             all.push(backlog);
         }
-        Backlogs { all, owned, ways: OnceCell::new() }
+        Backlogs { all, owned }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -244,8 +241,10 @@ impl Backlogs {
         }
     }
 
-    pub fn ways(&self, circuit: &Circuit) -> &Ways {
-        self.ways.get_or_init(|| Ways::of(circuit))
+    /// Whether [`Backlogs::maintain`] may read the rows of views.
+    pub fn are_comparing(&self) -> bool {
+        let has_switched = |backlog: &Backlog| backlog.following.switch.is_some_and(|it| it.epoch > backlog.sent);
+        self.all.iter().any(|backlog| has_switched(backlog) && backlog.compared < self.owned.len())
     }
 
     /// Stores the records of a step's [`Doubts`].

@@ -54,7 +54,7 @@ pub fn answer(
     let netted = netted_from.filter(|base| *base < sent).map_or(Epoch(0), |_| sent);
     let sent = oldest_base.map_or(sent, |base| base.min(sent));
     for lane in lanes.iter_mut() {
-        let Backlogs { all, owned, .. } = lane.circuit.backlogs.get_mut();
+        let Backlogs { all, owned, .. } = &mut lane.backlogs;
         let Some(backlog) = all.iter_mut().find(|backlog| backlog.id == id) else { continue };
         if after < backlog.sent {
             return BacklogReply::Sent;
@@ -113,7 +113,7 @@ impl<'a> Reader<'a> {
             if tables.have_spilled() {
                 reader.read_bytes = DISK_READ_BYTES;
             }
-            reader.lanes.push((Queues::open(tables), &lane.owned));
+            reader.lanes.push((Queues::open(tables), &lane.owned[..]));
         }
         reader
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Probe;
 
 thread_local! {
-    /// That of the lane that this thread is running, or null.
+    /// That of this thread while it runs a task, or null.
     static PROBE: Cell<*const Probe> = const { Cell::new(std::ptr::null()) };
 }
 
@@ -38,10 +38,17 @@ pub fn catch_aborts() {
 /// Says that this thread has just spent so much CPU time on swapping, for which no view is to be stopped.
 /// It may be called in a signal handler.
 pub fn excuse_cpu_time(time: Duration) {
-    // SAFETY: the pointer is set only while `noting` borrows the probe, and that call is further up this stack.
-    if let Some(probe) = unsafe { PROBE.get().as_ref() } {
+    with_probe(|probe| {
         probe.excused_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
         probe.paging_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+    });
+}
+
+/// Does nothing unless this thread is running a supervised task.
+pub(super) fn with_probe(task: impl FnOnce(&Probe)) {
+    // SAFETY: the pointer is set only while `noting` borrows the probe, and that call is further up this stack.
+    if let Some(probe) = unsafe { PROBE.get().as_ref() } {
+        task(probe);
     }
 }
 

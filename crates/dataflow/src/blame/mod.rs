@@ -1,14 +1,14 @@
 //! Finds the views or the table that keep an epoch from finishing.
 //!
-//! A lane always shows on its [`Probe`] which *site* it is working at: a vertex, and the outputs that the work is for.
+//! A thread always shows on its [`Probe`] which *site* it is working at: a vertex, and the outputs that the work is for.
 //! - At each interruption point the [`supervisor`] charges the CPU time and the memory that were used since the last one
 //!   to that site. It ends the run if a site or a view is past its limit, or if the worker has asked for that.
-//! - The [`watchdog`] runs on the worker's own thread. It reads the lanes' CPU clocks, and notices a lane that comes to no
+//! - The [`watchdog`] runs on the worker's own thread. It reads the others' CPU clocks, and notices one that comes to no
 //!   interruption point or has aborted.
 //! - [`Reads`] counts what an epoch reads, since work in proportion to that is no view's doing.
 //! - [`advance`] tells a stage that works through its rows from one that may never end.
 //! - [`pairs`] says which of the views that share a join have caused its cost.
-//! - The lanes take [`turns`] in a stage that does not fit in memory.
+//! - The threads take [`turns`] in a stage that does not fit in memory.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
@@ -34,7 +34,7 @@ use freshet_rows::Batch;
 pub use self::abort::{catch_aborts, excuse_cpu_time};
 use self::pairs::PairSample;
 pub use self::reads::{CountingReader, Reads};
-pub use self::supervisor::{Account, supervise};
+pub use self::supervisor::{Account, Allocated, supervise};
 pub use self::watchdog::{LaneWatchdog, thread_cpu_time};
 pub use self::wiring::Wiring;
 
@@ -74,18 +74,19 @@ pub struct Limits {
     cpu: Duration,
     /// In a test, the CPU time that each interruption point stands for. No clock is read then.
     simulated_step: Option<Duration>,
-    /// How many lanes there are.
-    lanes: u64,
+    /// How many threads there are.
+    threads: u64,
     /// The bytes that the running stage can have in memory, and how far a stage that is merely large may pass that.
     memory_room: AtomicU64,
     overdraft: u64,
     /// The team is a fork, and it is [frugal](freshet_protocol::engine::Layout::is_frugal).
     is_fork: AtomicBool,
     is_frugal: AtomicBool,
-    /// The bytes that the lanes together have allocated in the running stage, and the part of those that is out of proportion to their reads.
+    /// The bytes that the lanes together have allocated in the running stages, and the part of those that is out of proportion to their reads.
     allocated: AtomicI64,
     excess: AtomicI64,
-    turns: turns::Turns,
+    /// A thread has the [`turns::Turn`].
+    is_turn_taken: AtomicBool,
     /// The generation has ended, or a lane has halted, so the running stage is of no use.
     pub interrupted: AtomicBool,
     /// As [`Inspection::has_advanced`](freshet_protocol::engine::Inspection::has_advanced), until the watchdog passes it on.
@@ -99,7 +100,7 @@ pub struct Limits {
     delays: Mutex<(Epoch, u32)>,
 }
 
-/// What one lane shows of itself. The atomics are written by one thread at a time, and cost no more than plain fields.
+/// What one thread shows of itself. The atomics are written by one thread at a time, and cost no more than plain fields.
 #[derive(Default)]
 pub struct Probe {
     mark: AtomicU64,
@@ -127,6 +128,10 @@ pub struct Probe {
     is_reviewing: AtomicBool,
     /// That thread is waiting for its [`turns::Turn`], so the time goes into another lane's work.
     is_waiting: AtomicBool,
+    /// For how long it has, since this was last taken.
+    waited_nanos: AtomicU64,
+    /// It has locked a lane in which others are working, so it must not wait for any of them.
+    is_in_the_way: AtomicBool,
     /// That thread has aborted, and sleeps for ever.
     aborted: AtomicBool,
     details: Mutex<Details>,
@@ -142,8 +147,8 @@ struct Details {
 }
 
 impl Limits {
-    pub fn new(cpu: Duration, lanes: usize) -> Limits {
-        Limits { cpu, lanes: lanes as u64, ..Limits::default() }
+    pub fn new(cpu: Duration, threads: usize) -> Limits {
+        Limits { cpu, threads: threads as u64, ..Limits::default() }
     }
 
     /// Has each interruption point count as so much CPU time, so that a test's verdicts are the same on every machine.
@@ -181,6 +186,17 @@ impl Limits {
         self.memory_room.store(memory_room, Relaxed);
         self.is_fork.store(is_fork, Relaxed);
         self.is_frugal.store(is_frugal, Relaxed);
+    }
+
+    /// What a stage has kept on a lane is in the meter from now on.
+    pub fn end_stage(&self, allocated: Allocated) {
+        self.allocated.fetch_sub(allocated.bytes, Relaxed);
+        self.excess.fetch_sub(allocated.excess_bytes, Relaxed);
+    }
+
+    /// A generation begins, and no stage is running.
+    pub fn restart(&self) {
+        self.interrupted.store(false, Relaxed);
         self.allocated.store(0, Relaxed);
         self.excess.store(0, Relaxed);
     }
@@ -200,6 +216,20 @@ impl Probe {
         self.uncharged.store(0, Relaxed);
         self.paging_nanos.store(0, Relaxed);
         self.is_reviewing.store(false, Relaxed);
+        self.is_in_the_way.store(false, Relaxed);
+    }
+
+    /// Runs a task that other threads may be waiting for.
+    pub fn in_the_way<T>(&self, task: impl FnOnce() -> T) -> T {
+        self.is_in_the_way.store(true, Relaxed);
+        let result = task();
+        self.is_in_the_way.store(false, Relaxed);
+        result
+    }
+
+    /// Having waited for a turn is no sign of a slow processor.
+    pub fn take_waited_nanos(&self) -> u64 {
+        self.waited_nanos.swap(0, Relaxed)
     }
 
     /// From now on the work is for all outputs of this vertex. Returns what to [`Probe::restore`] afterwards.

@@ -23,13 +23,13 @@ const READER_NANOS_PER_PAIR: u64 = 1_000;
 const NANOS_PER_PAIR_BYTE: u64 = 10;
 
 /// A sample of the pairs for which a join has read the same stored rows over and over, before its condition was applied.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PairSample {
     /// Spread evenly over all that were offered.
     batches: Vec<Batch>,
     /// How often the interval between those has doubled.
     doublings: u32,
-    offered: u64,
+    pub offered: u64,
     pairs: u64,
     bytes: u64,
 }

@@ -71,18 +71,73 @@ type Charges = BTreeMap<(Option<usize>, Site), i64>;
 /// What to stop so as to narrow a join, and the condition under which it would still make a pair.
 type Narrower = (Vec<ViewId>, Program);
 
-/// The CPU time that one epoch has taken on one lane.
-#[derive(Default)]
+/// What one epoch has used on one lane. Morsels that run at once each go on from a copy, and [add](Account::add) to it afterwards.
+#[derive(Clone, Default)]
 pub struct Account {
+    /// Of CPU time.
     charges: Charges,
     total: Duration,
     /// The total at which the next review is due.
     next_review: Duration,
     /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
     rebate: Cell<u64>,
-    /// As [`Probe::reads`] and the probe's samples, between two stages.
+    /// As [`Probe::reads`] and the probe's samples, between two tasks.
     reads: Reads,
     samples: BTreeMap<usize, PairSample>,
+    memory: StageMemory,
+}
+
+/// That of the running stage alone. What earlier ones have kept is in the meter.
+#[derive(Clone, Default)]
+struct StageMemory {
+    charges: Charges,
+    allocated: Allocated,
+    reviewed_bytes: i64,
+    /// The stage has been seen to take more than its room, which brings one review forward.
+    has_passed_room: bool,
+    /// The allocated bytes at which a wary lane looks for a suspect again.
+    wary_bytes: i64,
+}
+
+/// What a stage has added to [`Limits::allocated`] and [`Limits::excess`].
+#[derive(Clone, Copy, Default)]
+pub struct Allocated {
+    pub(super) bytes: i64,
+    pub(super) excess_bytes: i64,
+}
+
+fn add_charges(sums: &mut Charges, later: Charges, earlier: &Charges) {
+    for (cause, amount) in later {
+        let before = earlier.get(&cause).unwrap_or(&0);
+        *sums.entry(cause).or_default() += amount - before;
+    }
+}
+
+impl Account {
+    /// Adds what `later` has beyond `earlier`, of which it was a copy.
+    pub fn add(&mut self, later: Account, earlier: &Account) {
+        add_charges(&mut self.charges, later.charges, &earlier.charges);
+        self.total += later.total - earlier.total;
+        self.next_review = self.next_review.max(later.next_review);
+        self.rebate = later.rebate;
+        self.reads.add_since(&later.reads, &earlier.reads);
+        for (join, sample) in later.samples {
+            if self.samples.get(&join).is_none_or(|known| known.offered < sample.offered) {
+                self.samples.insert(join, sample);
+            }
+        }
+        let (memory, later, earlier) = (&mut self.memory, later.memory, &earlier.memory);
+        add_charges(&mut memory.charges, later.charges, &earlier.charges);
+        memory.allocated.bytes += later.allocated.bytes - earlier.allocated.bytes;
+        memory.allocated.excess_bytes += later.allocated.excess_bytes - earlier.allocated.excess_bytes;
+        memory.reviewed_bytes = memory.reviewed_bytes.max(later.reviewed_bytes);
+        memory.has_passed_room |= later.has_passed_room;
+        memory.wary_bytes = memory.wary_bytes.max(later.wary_bytes);
+    }
+
+    pub fn end_stage(&mut self) -> Allocated {
+        std::mem::take(&mut self.memory).allocated
+    }
 }
 
 struct Supervisor {
@@ -90,20 +145,14 @@ struct Supervisor {
     probe: Arc<Probe>,
     wiring: Arc<Wiring>,
     epoch: Epoch,
-    /// When the stage began, unless time is simulated.
+    /// When the task began, unless time is simulated.
     began: Option<Instant>,
     cpu: Account,
-    /// Of this stage alone. What earlier ones have kept is in the meter.
-    memory: Charges,
-    allocated: i64,
-    /// The part of that which is in [`Limits::excess`].
-    excess_bytes: i64,
-    reviewed_bytes: i64,
-    /// The stage has been seen to take more than its room, which brings one review forward.
-    has_passed_room: bool,
-    /// The suspect that it has waited to have reported, and the allocated bytes at which it looks again.
+    memory: StageMemory,
+    /// What the stage had allocated before this task.
+    earlier_bytes: i64,
+    /// The suspect that it has waited to have reported.
     announced: Option<(Culprit, Evidence)>,
-    wary_bytes: i64,
     advance: Advance,
     running: Running<'static>,
     turn: Option<Turn>,
@@ -149,15 +198,11 @@ pub fn supervise<T>(
         wiring: wiring.clone(),
         epoch,
         began: limits.simulated_step.is_none().then(Instant::now),
+        earlier_bytes: account.memory.allocated.bytes,
+        memory: std::mem::take(&mut account.memory),
         cpu: account,
-        memory: Charges::new(),
-        allocated: 0,
-        excess_bytes: 0,
-        reviewed_bytes: 0,
-        has_passed_room: false,
         running: courtesy::OF_PROCESS.enter(limits.is_fork.load(Relaxed)),
         announced: None,
-        wary_bytes: WARY_BYTES_MIN,
         advance: Advance::new(round, &probe.reads),
         turn: None,
         wanted_pairs: RefCell::default(),
@@ -169,13 +214,14 @@ pub fn supervise<T>(
         abort::noting(probe, || freshet_limits::supervise(move |bytes| checker.borrow_mut().check(bytes), work));
     probe.clock.store(0, Relaxed);
     let mut account = std::mem::take(&mut supervisor.borrow_mut().cpu);
+    account.memory = std::mem::take(&mut supervisor.borrow_mut().memory);
     account.samples = std::mem::take(&mut lock(&probe.details).samples);
     account.reads.copy_from(&probe.reads);
     Ok((outcome?, account))
 }
 
 impl Supervisor {
-    /// `allocated` is what the stage holds, and is about to allocate.
+    /// `allocated` is what the task holds, and is about to allocate.
     #[inline]
     fn check(&mut self, allocated: usize) -> Result<(), Halt> {
         if self.limits.interrupted.load(Relaxed) {
@@ -186,7 +232,8 @@ impl Supervisor {
         if stored_rows > 0 {
             self.probe.reads.add_items(stored_rows, 0);
         }
-        let growth = i64::try_from(allocated).unwrap_or(i64::MAX).min(1 << 50) - self.allocated;
+        let growth = self.earlier_bytes + i64::try_from(allocated).unwrap_or(i64::MAX).min(1 << 50)
+            - self.memory.allocated.bytes;
         if growth.abs() >= CHARGE_BYTES_MIN {
             self.charge_memory(growth)?;
         }
@@ -235,7 +282,7 @@ impl Supervisor {
 
     /// Whether the stage itself has outgrown its memory, outside a fork. The swapping is then its own doing, and no neighbour's.
     fn swaps_beside_others(&self) -> bool {
-        self.has_passed_room && !self.limits.is_fork.load(Relaxed)
+        self.memory.has_passed_room && !self.limits.is_fork.load(Relaxed)
     }
 
     /// Charges the present site with the CPU time that the watchdog has seen.
@@ -257,34 +304,37 @@ impl Supervisor {
 
     #[cold]
     fn charge_memory(&mut self, growth: i64) -> Result<(), Halt> {
-        self.allocated += growth;
-        Self::charge(&self.probe, &mut self.memory, growth);
+        self.memory.allocated.bytes += growth;
+        Self::charge(&self.probe, &mut self.memory.charges, growth);
         let add = |sum: &AtomicI64, change: i64| (sum.fetch_add(change, Relaxed) + change).max(0) as u64;
         let total = add(&self.limits.allocated, growth);
-        let own_excess = (self.allocated - self.probe.reads.memory() as i64).max(0);
-        let excess = add(&self.limits.excess, own_excess - self.excess_bytes);
-        self.excess_bytes = own_excess;
-        if self.allocated >= self.wary_bytes && self.limits.is_wary.load(Relaxed) {
-            self.wary_bytes = 2 * self.allocated;
+        let own_excess = (self.memory.allocated.bytes - self.probe.reads.memory() as i64).max(0);
+        let excess = add(&self.limits.excess, own_excess - self.memory.allocated.excess_bytes);
+        self.memory.allocated.excess_bytes = own_excess;
+        if self.memory.allocated.bytes >= self.memory.wary_bytes.max(WARY_BYTES_MIN)
+            && self.limits.is_wary.load(Relaxed)
+        {
+            self.memory.wary_bytes = 2 * self.memory.allocated.bytes;
             self.review(Self::announce_suspect);
         }
         let passes_room =
-            total > self.limits.memory_room.load(Relaxed) && !std::mem::replace(&mut self.has_passed_room, true);
-        let review_bytes = (REVIEW_BYTES / self.limits.lanes as i64).max(LANE_REVIEW_BYTES_MIN);
-        if !passes_room && self.allocated < self.reviewed_bytes + review_bytes {
+            total > self.limits.memory_room.load(Relaxed) && !std::mem::replace(&mut self.memory.has_passed_room, true);
+        let review_bytes = (REVIEW_BYTES / self.limits.threads as i64).max(LANE_REVIEW_BYTES_MIN);
+        if !passes_room && self.memory.allocated.bytes < self.memory.reviewed_bytes + review_bytes {
             return Ok(());
         }
         let (verdict, took) = self.review(|this| this.review_memory(total, excess));
-        self.reviewed_bytes = self.allocated + (took.as_nanos() as i64 * BYTES_PER_REVIEW_NANO - review_bytes).max(0);
+        self.memory.reviewed_bytes =
+            self.memory.allocated.bytes + (took.as_nanos() as i64 * BYTES_PER_REVIEW_NANO - review_bytes).max(0);
         verdict
     }
 
     /// Names what takes the most memory, and waits until the leader has been told. The process may be killed right afterwards.
     fn announce_suspect(&mut self) {
-        let Some(leader) = self.users(&self.memory).max_by_key(|user| user.amount) else { return };
+        let Some(leader) = self.users(&self.memory.charges).max_by_key(|user| user.amount) else { return };
         let is_swelling = leader.amount > RUNAWAY_FACTOR * self.probe.reads.memory();
         let evidence = if is_swelling { Evidence::Swelling } else { Evidence::Running };
-        let suspect = (self.without_bystanders(leader, &self.memory), evidence);
+        let suspect = (self.without_bystanders(leader, &self.memory.charges), evidence);
         if self.announced.replace(suspect.clone()).is_none_or(|before| before != suspect) {
             self.suspect(suspect.0, evidence);
             for _ in (0..REPORT_WAITS_MAX).take_while(|_| lock(&self.limits.suspect).is_some()) {
@@ -297,9 +347,9 @@ impl Supervisor {
     /// `total` and `excess` are as [`Limits::allocated`] and [`Limits::excess`].
     fn review_memory(&self, total: u64, excess: u64) -> Result<(), Halt> {
         // A leader's amount is only this lane's, and a runaway may be spread evenly over all lanes.
-        let parts = MEMORY_PARTS.max(2 * self.limits.lanes);
+        let parts = MEMORY_PARTS.max(2 * self.limits.threads);
         let memory_room = self.limits.memory_room.load(Relaxed);
-        let Some(leader) = self.users(&self.memory).max_by_key(|user| user.amount) else { return Ok(()) };
+        let Some(leader) = self.users(&self.memory.charges).max_by_key(|user| user.amount) else { return Ok(()) };
         if total > (memory_room * rooms(&leader)).saturating_add(self.limits.overdraft)
             && leader.amount >= total / parts
         {
@@ -322,13 +372,13 @@ impl Supervisor {
         if runs_away && leader.amount >= excess / parts || holds_up {
             return Err(self.out_of_memory(leader));
         }
-        if self.allocated >= REVIEW_BYTES && 2 * leader.amount >= self.allocated as u64 {
+        if self.memory.allocated.bytes >= REVIEW_BYTES && 2 * leader.amount >= self.memory.allocated.bytes as u64 {
             let evidence = match leader.amount > RUNAWAY_FACTOR * in_proportion {
                 true if total >= memory_room / FATAL_ROOM_PARTS => Evidence::Growing,
                 true => Evidence::Swelling,
                 false => Evidence::Running,
             };
-            self.suspect(self.without_bystanders(leader, &self.memory), evidence);
+            self.suspect(self.without_bystanders(leader, &self.memory.charges), evidence);
         }
         Ok(())
     }
@@ -469,7 +519,7 @@ impl Supervisor {
     /// Halts for the greatest user of memory, or to narrow its join if that will do. Views are stopped only in a frugal fork.
     fn out_of_memory(&self, leader: User) -> Halt {
         let narrowing = leader.join.and_then(|join| self.narrowing(join)).map(Culprit::Views);
-        match narrowing.unwrap_or_else(|| self.without_bystanders(leader, &self.memory)) {
+        match narrowing.unwrap_or_else(|| self.without_bystanders(leader, &self.memory.charges)) {
             Culprit::Views(views) if !self.limits.is_frugal.load(Relaxed) => {
                 Halt::Costly(Fork { views, cause: ForkCause::Memory })
             }

@@ -1,33 +1,23 @@
-//! Lets one lane at a time go on with a stage that has outgrown its memory, or whose state is in the swap file.
+//! Lets one thread at a time go on with a stage that has outgrown its memory, or whose state is in the swap file.
 //!
-//! What such a stage allocates goes to the swap file. Many lanes would evict each other's pages, and wait for each other in
+//! What such a stage allocates goes to the swap file. Many threads would evict each other's pages, and wait for each other in
 //! the kernel. A runaway would also grow on every lane before any of them had seen enough of it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use freshet_protocol::engine::Halt;
 
-use super::{Limits, Probe, thread_cpu_time};
+use super::{Limits, Probe};
 
 /// How often a lane that waits looks whether it may go on.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A lane needs the turn once it has spent this long on paging, between two charges of its CPU time.
 pub(super) const PAGING_NANOS_MAX: u64 = 500_000;
 
-#[derive(Default)]
-pub struct Turns {
-    is_taken: AtomicBool,
-    cpu_nanos: AtomicU64,
-}
-
-/// A lane keeps it until its run ends. No lane waits for another in any other way, so each gets it in the end.
-pub struct Turn {
-    limits: Arc<Limits>,
-    /// By the thread's CPU clock.
-    began: Duration,
-}
+/// A thread keeps it until its task ends. One that the holder may be waiting for never waits for the turn, so each gets it in the end.
+pub struct Turn(Arc<Limits>);
 
 impl Turn {
     /// Waits for the turn. It gives none if the stage fits in its room, and the lane hardly pages.
@@ -36,12 +26,16 @@ impl Turn {
         while is_paging || limits.allocated.load(Relaxed).max(0) as u64 > limits.memory_room.load(Relaxed) {
             if limits.interrupted.load(Relaxed) {
                 return Err(Halt::Interrupted);
-            } else if !limits.turns.is_taken.swap(true, Relaxed) {
-                return Ok(Some(Turn { limits: limits.clone(), began: thread_cpu_time() }));
+            } else if !limits.is_turn_taken.swap(true, Relaxed) {
+                return Ok(Some(Turn(limits.clone())));
+            } else if probe.is_in_the_way.load(Relaxed) {
+                break;
             }
+            let began = Instant::now();
             probe.is_waiting.store(true, Relaxed);
             std::thread::sleep(POLL_INTERVAL);
             probe.is_waiting.store(false, Relaxed);
+            probe.waited_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(None)
     }
@@ -49,16 +43,7 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let turns = &self.limits.turns;
-        turns.cpu_nanos.fetch_add(thread_cpu_time().saturating_sub(self.began).as_nanos() as u64, Relaxed);
-        turns.is_taken.store(false, Relaxed);
-    }
-}
-
-impl Limits {
-    /// The CPU time of the turns since the last call. Having waited for it is no sign of a slow processor.
-    pub fn take_cpu_time_in_turns(&self) -> Duration {
-        Duration::from_nanos(self.turns.cpu_nanos.swap(0, Relaxed))
+        self.0.is_turn_taken.store(false, Relaxed);
     }
 }
 
@@ -116,18 +101,15 @@ mod tests {
             drop(turn);
             assert!(is_seen_to_wait && probes[0].is_working());
         });
+        assert!(probes[1].take_waited_nanos() > 0 && probes[0].take_waited_nanos() == 0);
         assert!(probes[1].is_working());
     }
 
     #[test]
-    fn the_time_of_all_turns_is_added_up() {
-        let (limits, turn_time) = (Arc::new(Limits::new(Duration::ZERO, 2)), Duration::from_millis(1));
+    fn a_thread_that_has_locked_a_shared_lane_does_not_wait_for_the_turn() {
+        let (limits, probe) = (Arc::new(Limits::new(Duration::ZERO, 2)), Probe::default());
         limits.allocated.store(1, Relaxed);
-        for _ in 0..2 {
-            let (_turn, began) = (Turn::wait_if_needed(&limits, &Probe::default()), thread_cpu_time());
-            while thread_cpu_time() < began + turn_time {}
-        }
-        assert!(limits.take_cpu_time_in_turns() >= 2 * turn_time);
-        assert_eq!(limits.take_cpu_time_in_turns(), Duration::ZERO);
+        let _turn = Turn::wait_if_needed(&limits, &Probe::default());
+        assert!(matches!(probe.in_the_way(|| Turn::wait_if_needed(&limits, &probe)), Ok(None)));
     }
 }

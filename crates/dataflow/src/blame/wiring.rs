@@ -13,7 +13,7 @@ use freshet_sharing::narrowing::{conditions_by_input, input_conditions, narrowin
 
 use super::Site;
 use crate::circuit::narrowed::Narrowings;
-use crate::circuit::{Circuit, Role, all_dependents, built_for};
+use crate::circuit::{Circuit, all_dependents, built_for};
 
 /// In ascending order.
 pub(super) type Views = Arc<[ViewId]>;
@@ -92,7 +92,7 @@ impl Wiring {
             readers: vertex.outputs.iter().map(|output| output.dependents(&circuit.vertices).collect()).collect(),
             view: vertex.view,
             table: vertex.owner,
-            is_stateful: matches!(*vertex.role.borrow(), Role::Stateful(_) | Role::Bag(_)),
+            is_stateful: vertex.has_state,
             left_width: vertex.inputs.first().map_or(0, |it| circuit.vertices[it.vertex].outputs[it.index].types.len()),
             views: Views::default(),
             views_by_output: Vec::new(),

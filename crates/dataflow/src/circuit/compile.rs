@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::{HashMap, HashSet};
 use freshet_kernel::Kernels;
@@ -23,6 +23,7 @@ use super::{
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
 use crate::circuit::Scope;
+use crate::claimed::Claimed;
 use crate::expiring::ExpiringTable;
 use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
@@ -350,7 +351,9 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
             history: None,
             owner: None,
             kind: Kind::Other,
-            role: role.into(),
+            has_state: matches!(role, Role::Stateful(_) | Role::Bag(_)),
+            role: Claimed::new(role),
+            reach: OnceLock::new(),
         });
         vertex
     }

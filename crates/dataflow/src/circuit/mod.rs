@@ -4,6 +4,7 @@
 //! - Whoever reads a view is wired to the input of its sink, which saves a stage.
 //! - A vertex with state is one stage deeper than its deepest input. Any other runs wherever its input appears.
 
+mod claims;
 mod compile;
 pub mod narrowed;
 mod needed;
@@ -14,9 +15,8 @@ pub use needed::NeededState;
 pub use reuse::Spares;
 pub use select::{Scope, trim};
 
-use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
@@ -26,11 +26,14 @@ use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId};
 use freshet_state::State;
+use parking_lot::Mutex;
 
 use self::narrowed::Narrowings;
 pub use self::select::all_dependents;
+use crate::backlog::Ways;
 use crate::bag::Bag;
 use crate::blame::Wiring;
+use crate::claimed::Claimed;
 use crate::full_disk::Purge;
 use crate::gate::{Gate, LoggedGate};
 use crate::late::Retention;
@@ -111,15 +114,15 @@ pub struct Circuit {
     pub frontiers: crate::frontiers::CircuitFrontiers,
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.
-    pub unsent: RefCell<BTreeSet<usize>>,
+    pub unsent: Mutex<BTreeSet<usize>>,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
-    pub backlogs: RefCell<crate::backlog::Backlogs>,
     /// The graph's nodes that run, each after its inputs.
     pub order: Vec<NodeId>,
-    /// Worked out when the first error needs them.
-    readers: OnceCell<BTreeMap<Stream, Vec<NodeId>>>,
+    /// These two are worked out when the first error needs them.
+    ways: OnceLock<Ways>,
+    readers: OnceLock<BTreeMap<Stream, Vec<NodeId>>>,
     /// The graph's nodes that only stopped views read.
     pub left_out: BTreeSet<NodeId>,
     /// The views whose build has not ended.
@@ -158,8 +161,12 @@ pub struct Vertex {
     /// The table that it is there for, if it is not there for views.
     pub owner: Option<TableId>,
     pub kind: Kind,
+    /// It is an operator or a bag, and so its input ends in a sending half.
+    pub has_state: bool,
     /// A vertex calls only later ones, so this is never borrowed twice.
-    pub role: RefCell<Role>,
+    pub role: Claimed<Role>,
+    /// As [`Circuit::claim_readers`].
+    reach: OnceLock<Box<[u32]>>,
 }
 
 /// The operators that matter for finding out which views are to blame for what an epoch uses.
@@ -276,6 +283,11 @@ impl Circuit {
             .map_or(&self.catalog.graph, |build| &build.graph)
     }
 
+    /// Whether it has gates, which old rows come through.
+    pub fn is_building(&self) -> bool {
+        !self.gates.is_empty() || self.entrances.values().any(|entrance| !entrance.gates.is_empty())
+    }
+
     /// Those of the running build.
     pub fn seeds(&self) -> &[Seed] {
         self.catalog.build.as_ref().filter(|build| build.version > self.built).map_or(&[], |build| &build.seeds)
@@ -297,6 +309,14 @@ impl Circuit {
             }
             readers
         })
+    }
+
+    pub fn has_backlogs(&self) -> bool {
+        self.catalog.sinks.followed().next().is_some()
+    }
+
+    pub fn ways(&self) -> &Ways {
+        self.ways.get_or_init(|| Ways::of(self))
     }
 
     /// The last stage.

@@ -81,7 +81,7 @@ mod tests {
         child.views.remove(&of_b);
         let running = |catalog: &TeamCatalog| {
             let mut lane = lane_of(catalog);
-            lane.open(&Work { epoch: Epoch(1), built: catalog.version, ..Work::default() }, Step::first_of(Epoch(1)))
+            lane.begin(&Work { epoch: Epoch(1), built: catalog.version, ..Work::default() }, Step::first_of(Epoch(1)))
                 .unwrap();
             lane.circuit.vertices.iter().map(|vertex| vertex.node).collect::<HashSet<_>>()
         };

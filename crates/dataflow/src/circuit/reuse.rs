@@ -31,7 +31,8 @@ impl Spares {
     pub fn of(circuit: &mut Circuit) -> Self {
         let mut spares = Self::default();
         for (vertex, origin) in std::mem::take(&mut circuit.origins) {
-            if let Role::Stateless(transform) = circuit.vertices[vertex].role.replace(Role::Source) {
+            if let Role::Stateless(transform) = std::mem::replace(circuit.vertices[vertex].role.get_mut(), Role::Source)
+            {
                 spares.transforms.insert(origin.readers, (origin, transform));
             }
         }

@@ -23,6 +23,7 @@ use super::keep::Keep;
 use super::log::Log;
 use super::reload;
 use super::transcript::Call;
+use crate::engine::Started;
 use crate::{Dataflow, Sizes};
 
 pub struct Cluster {
@@ -44,6 +45,8 @@ pub struct Cluster {
     pub has_tiny_fuel: bool,
     /// If so, each member draws its sizes in each generation, down to this, and each rollback is compared with a reload.
     pub least_size: Option<usize>,
+    /// If so, every member has several lanes, and the stages of different epochs run beside each other.
+    crews: Option<Crews>,
     /// Of the checkpoint, oldest first.
     sections: BTreeMap<Vnode, Vec<Bytes>>,
     begun: Epoch,
@@ -61,6 +64,14 @@ pub struct Cluster {
     merged: BTreeMap<usize, Vec<RunChange>>,
     /// What each member has been given, if that is being recorded.
     pub calls: Option<Vec<(Rank, Call)>>,
+}
+
+/// What runs the tasks of a member that has several lanes.
+#[derive(Clone, Copy)]
+pub enum Crews {
+    /// One thread, in an order that follows from the cluster's seed.
+    Drawn,
+    Threads,
 }
 
 struct WholeCheckpoint {
@@ -101,6 +112,7 @@ impl Cluster {
             whole_checkpoint: None,
             has_tiny_fuel: false,
             least_size: None,
+            crews: None,
             sections,
             begun,
             open,
@@ -124,6 +136,13 @@ impl Cluster {
         self.crash(log, members);
     }
 
+    /// Replaces all engines. No epoch has been sealed yet.
+    pub fn use_crews(&mut self, log: &Log, crews: Crews) {
+        let members = self.dissolve().len();
+        self.crews = Some(crews);
+        self.crash(log, members);
+    }
+
     pub fn run(&mut self, log: &Log) {
         while self.step(log) {}
     }
@@ -143,13 +162,16 @@ impl Cluster {
             let overlap = if waits { 1 } else { BEGUN_EPOCHS_MAX as u64 };
             choices.extend((self.begun.0 - self.done().0 < overlap).then_some(None));
         }
-        let result = match choices.choose(&mut self.rng) {
+        let chosen = choices.choose(&mut self.rng);
+        let others = choices.iter().filter(|choice| Some(*choice) != chosen).flatten();
+        let others = Vec::from_iter(others.filter_map(|index| self.start_beside(*index)));
+        let result = match chosen {
             Some(Some(index)) if self.open[*index].stage == Stage(0) => self.begin_step(log, *index),
             Some(Some(index)) => self.resume(*index),
             Some(None) => self.begin(log),
             None => return false,
         };
-        match result {
+        match result.and_then(|()| others.into_iter().try_for_each(|(epoch, stages)| self.await_stage(epoch, stages))) {
             Ok(()) => {}
             // Without a budget no view is ever stopped, so there a broken one is a bug for the test to report.
             Err(Halt::Broken(failures)) if self.budget < u64::MAX => self.stop(log, failures),
@@ -283,6 +305,21 @@ impl Cluster {
         Ok(())
     }
 
+    /// May start an open epoch's deeper stage on all members, to run beside another epoch's.
+    fn start_beside(&mut self, index: usize) -> Option<(Epoch, Vec<Started>)> {
+        let Open { epoch, stage, payloads, .. } = &mut self.open[index];
+        let is_due = self.crews.is_some() && *stage > Stage(0) && self.rng.random_bool(0.7);
+        let members = self.engines.iter_mut().zip(is_due.then(|| std::mem::take(payloads))?);
+        Some((*epoch, members.map(|(engine, payloads)| engine.start_deeper(*epoch, *stage, payloads)).collect()))
+    }
+
+    fn await_stage(&mut self, epoch: Epoch, stages: Vec<Started>) -> Result<(), Halt> {
+        let outcomes = self.engines.iter_mut().zip(stages).map(|(engine, stage)| engine.await_stage(stage));
+        let outcomes = outcomes.collect::<Result<_, _>>()?;
+        self.advance(self.open.iter().position(|open| open.epoch == epoch).expect("it is open"), outcomes);
+        Ok(())
+    }
+
     fn set_catalog(&mut self, log: &Log, version: CatalogVersion) {
         self.catalog = version;
         let catalog = &log.catalogs[version.0 as usize];
@@ -401,7 +438,16 @@ impl Cluster {
         while members.len() < count {
             let threads = if self.rng.random_bool(0.1) { 2 } else { 1 };
             let spare = self.spares.pop_if(|_| self.rng.random_bool(0.7));
-            let mut engine = spare.unwrap_or_else(|| self.new_engine(threads));
+            let mut engine = spare.unwrap_or_else(|| {
+                let engine = match self.crews {
+                    None => Dataflow::new(threads, self.budget),
+                    Some(Crews::Threads) => Dataflow::new(self.rng.random_range(2..=4), self.budget),
+                    Some(Crews::Drawn) => {
+                        Dataflow::with_drawn_schedule(self.rng.random(), self.rng.random_range(1..=3), self.budget)
+                    }
+                };
+                self.equip(engine)
+            });
             let (owners, stopped, built) = (vec![Rank(0); VNODES].into(), Vec::new(), self.catalog);
             engine.restart(
                 Layout {
@@ -428,8 +474,7 @@ impl Cluster {
         owners.into()
     }
 
-    fn new_engine(&self, threads: usize) -> Dataflow {
-        let mut engine = Dataflow::new(threads, self.budget);
+    fn equip(&self, mut engine: Dataflow) -> Dataflow {
         if let Some(store) = &self.store {
             engine.spill_beyond(0, Arc::new(store.clone()));
         }
@@ -451,7 +496,7 @@ impl Cluster {
         let owners = Vnode::all().map(|vnode| Rank(if is_compared(vnode) { 0 } else { 1 }));
         (layout.owners, layout.me, layout.members) = (owners.collect(), Rank(0), 2);
         let vnodes = Vec::from_iter(owned(&layout.owners, layout.me).filter(|vnode| kept.contains(vnode)));
-        let mut reloaded = self.new_engine(1);
+        let mut reloaded = self.equip(Dataflow::new(1, self.budget));
         reloaded.restart(layout, &[]);
         load(&self.sections, &mut reloaded, vnodes.into_iter().map(|vnode| (vnode, 0)));
         reload::assert_same_state(member, &mut reloaded, self.checkpoint);

@@ -31,6 +31,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use cluster::Cluster;
+pub use cluster::Crews;
 use log::Log;
 pub use transcript::Transcript;
 
@@ -82,9 +83,10 @@ impl Local {
     }
 
     /// [`Local::spilling`] for an odd seed, and [`Local::new`] for an even one. Half of each kind run [`Local::in_tiny_steps`].
-    /// All are [`Local::strict`].
+    /// All are [`Local::strict`], and one in three has [`Crews::Drawn`].
     pub fn maybe_spilling(members: usize, seed: u64) -> Self {
         let local = if seed % 2 == 1 { Self::spilling(members, seed) } else { Self::new(members, seed) };
+        let local = if seed % 3 == 2 { local.with_crews(Crews::Drawn) } else { local };
         if matches!(seed % 4, 1 | 2) { local.in_tiny_steps() } else { local }.strict(1)
     }
 
@@ -95,6 +97,13 @@ impl Local {
     pub fn strict(mut self, least_size: usize) -> Self {
         self.cluster.least_size = Some(least_size);
         self.cluster.draw_sizes();
+        self
+    }
+
+    /// Gives each member several lanes, and runs the stages of different epochs beside each other. Call it first.
+    #[must_use]
+    pub fn with_crews(mut self, crews: Crews) -> Self {
+        self.cluster.use_crews(&self.log, crews);
         self
     }
 
@@ -402,7 +411,8 @@ impl Local {
     }
 
     fn digest(&mut self, view: ViewId, epoch: Epoch) -> Option<u64> {
-        let mut shares = self.cluster.engines.iter_mut().map(|engine| digest::share_at(&mut engine.lanes, view, epoch));
+        let mut shares =
+            self.cluster.engines.iter_mut().map(|engine| digest::share_at(&mut engine.lanes(), view, epoch));
         shares.try_fold(0, |sum: u64, share| Some(sum.wrapping_add(share?)))
     }
 

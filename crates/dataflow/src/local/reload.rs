@@ -13,7 +13,7 @@ use crate::{Dataflow, ledger, unfinished};
 
 /// Both have started the same generation. `reloaded` has one thread, and has kept nothing.
 pub fn assert_same_state(rolled_back: &mut Dataflow, reloaded: &mut Dataflow, checkpoint: Step) {
-    for lane in &mut rolled_back.lanes {
+    for lane in rolled_back.lanes().iter_mut() {
         // A checkpoint may have some state of nodes that were dropped before it, so only those that have run since count.
         let running = lane.circuit.vertices.iter().map(|vertex| (vertex.node, vertex.kind != Kind::Join));
         // Each node comes with whether all copies of its shared vnode are equal. Each member forgets a join's broadcast rows at
@@ -22,7 +22,7 @@ pub fn assert_same_state(rolled_back: &mut Dataflow, reloaded: &mut Dataflow, ch
         nodes.extend((!checkpoint.is_end()).then(|| (unfinished::node(checkpoint.epoch), false)));
         for (node, are_copies_equal) in nodes {
             let wanted = |vnode| vnode != Vnode::SHARED || are_copies_equal;
-            let difference = lane.state.find_difference(&mut reloaded.lanes[0].state, node, wanted);
+            let difference = lane.state.find_difference(&mut reloaded.lanes()[0].state, node, wanted);
             assert_eq!(difference, None, "a rollback to {checkpoint} differs from a reload");
         }
     }

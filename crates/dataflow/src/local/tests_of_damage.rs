@@ -39,7 +39,8 @@ impl Damaged {
     fn damage(&mut self, epoch: Epoch) {
         let (node, codec) = (node_of(self.local.catalog(), Source::Table(self.table)), Codec::rows(&[Type::Int4; 2]));
         let [old, new] = [ROWS, 1000].map(|v| codec.encode_values(&[Value::Int(ROWS), Value::Int(v)]));
-        for lane in self.local.cluster.engines.iter_mut().flat_map(|engine| &mut engine.lanes) {
+        let mut engines = Vec::from_iter(self.local.cluster.engines.iter().map(crate::Dataflow::lanes));
+        for lane in engines.iter_mut().flat_map(|lanes| lanes.iter_mut()) {
             let mut rows = lane.state.tables(node, epoch).map(0);
             for vnode in rows.vnodes() {
                 let key = rows.scan(vnode).find(|(_, row)| *row == old).map(|(key, _)| key.to_vec());

@@ -10,6 +10,7 @@ use freshet_operators::{Neighbours, Outbox, Pairing, Payloads};
 use freshet_plan::{NodeId, Placement};
 use freshet_protocol::engine::Layout;
 use freshet_protocol::step::{Fuel, Remaining, Step};
+use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
@@ -33,7 +34,9 @@ pub struct Flight {
     pub arrival: Epoch,
     /// The one that is running, or has run last.
     pub step: Step,
-    /// That is the epoch's first in this generation, in which operators are woken.
+    /// Of that step.
+    pub stage: usize,
+    /// The step is the epoch's first in this generation, in which operators are woken.
     pub is_opening: bool,
     /// It is not the epoch's first of all.
     pub has_earlier_steps: bool,
@@ -44,6 +47,8 @@ pub struct Flight {
     /// What each stage may send, and what the running one has left of that.
     pub fuel: Fuel,
     pub(super) fuel_left: Fuel,
+    /// What its operators may still take out of their queues.
+    pub(super) intake: Fuel,
     /// By vertex.
     pub queues: BTreeMap<usize, Queue>,
     /// What each join with a backlog has read in earlier steps.
@@ -75,13 +80,32 @@ pub struct Flight {
     pub late_rows: u64,
     /// The CPU time that it has taken.
     pub account: Account,
+    /// Of the running stage.
+    pub hotspot: Option<Hotspot>,
+    /// The records that have come for the ledger, and for the backlogs.
+    pub(super) error_runs: Vec<Bytes>,
+    pub(super) doubt_runs: Vec<Bytes>,
     pub(super) raised: Raised,
     pub(super) doubts: Doubts,
     /// The vertices that were pushed to and not yet flushed.
     pub(super) unflushed: BTreeSet<usize>,
-    /// Records wait here, by the stage that receives them, until the stage before it has run.
+    /// One for each morsel that has been running at once. The last is written to.
+    mail: Vec<Mail>,
+}
+
+/// Records wait here until the stage before theirs has run.
+#[derive(Default)]
+struct Mail {
+    /// By the stage that receives them.
     waiting: Vec<Waiting>,
-    waiting_bytes: u64,
+    bytes: u64,
+}
+
+/// What a flight had when a part was [split off](Flight::split_off).
+pub struct Origin {
+    fuel_left: Fuel,
+    intake: Fuel,
+    account: Account,
 }
 
 #[derive(Default)]
@@ -98,6 +122,8 @@ struct Waiting {
 impl Flight {
     /// `payload_bytes` are, for each stage, about how many a payload has had.
     pub fn new(work: &Work, step: Step, fuel: Fuel, payload_bytes: &[usize]) -> Self {
+        let expecting =
+            |bytes| Waiting { expected_bytes: EXPECTED_BYTES_MAX.min(bytes + bytes / 4), ..Waiting::default() };
         Self {
             epoch: work.epoch,
             original_epoch: work.original_epoch(),
@@ -114,15 +140,75 @@ impl Flight {
             held_since: work.held_since.clone(),
             watermarks: work.watermarks.clone(),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
-            waiting: payload_bytes
-                .iter()
-                .map(|bytes| Waiting {
-                    expected_bytes: (bytes + bytes / 4).min(EXPECTED_BYTES_MAX),
-                    ..Waiting::default()
-                })
-                .collect(),
+            mail: vec![Mail { waiting: payload_bytes.iter().map(expecting).collect(), bytes: 0 }],
             ..Self::default()
         }
+    }
+
+    /// A flight for one morsel, which runs beside others. It takes along what is kept for the vertices that it has claimed.
+    pub fn split_off(&mut self, is_claimed: impl Fn(usize) -> bool) -> (Flight, Origin) {
+        let part = Flight {
+            epoch: self.epoch,
+            original_epoch: self.original_epoch,
+            arrival: self.arrival,
+            step: self.step,
+            stage: self.stage,
+            is_opening: self.is_opening,
+            has_earlier_steps: self.has_earlier_steps,
+            is_behind: self.is_behind,
+            is_behind_explosion: self.is_behind_explosion || self.has_unfinished_explosion(),
+            fuel: self.fuel,
+            fuel_left: self.fuel_left,
+            intake: self.intake,
+            queues: self.queues.extract_if(.., |vertex, _| is_claimed(*vertex)).collect(),
+            pairings: self.pairings.extract_if(.., |vertex, _| is_claimed(*vertex)).collect(),
+            time: self.time,
+            leaps: self.leaps.clone(),
+            kept_versions: self.kept_versions.clone(),
+            held_since: self.held_since.clone(),
+            previous_time: self.previous_time,
+            watermarks: self.watermarks.clone(),
+            watermarks_moved: self.watermarks_moved,
+            first: self.first,
+            feeding: self.feeding.clone(),
+            local_vnode: self.local_vnode,
+            neighbours: self.neighbours.clone(),
+            table_rows: self.table_rows.clone(),
+            account: self.account.clone(),
+            mail: vec![self.mail.pop().unwrap_or_default()],
+            // Only the closing of a stage reads these.
+            have_errors_changed: false,
+            births: BTreeSet::new(),
+            error_runs: Vec::new(),
+            doubt_runs: Vec::new(),
+            // And these are what the morsel will have done.
+            changed: Vec::new(),
+            expected_rows: None,
+            late_rows: 0,
+            hotspot: None,
+            raised: Raised::default(),
+            doubts: Doubts::default(),
+            unflushed: BTreeSet::new(),
+        };
+        (part, Origin { fuel_left: self.fuel_left, intake: self.intake, account: self.account.clone() })
+    }
+
+    /// Adds what a morsel has done.
+    pub fn rejoin(&mut self, mut part: Flight, origin: &Origin) {
+        let burn = |fuel: &mut Fuel, from: Fuel, to: Fuel| fuel.burn(from.rows - to.rows, from.bytes - to.bytes);
+        burn(&mut self.fuel_left, origin.fuel_left, part.fuel_left);
+        burn(&mut self.intake, origin.intake, part.intake);
+        self.queues.append(&mut part.queues);
+        self.pairings.append(&mut part.pairings);
+        self.changed.append(&mut part.changed);
+        self.mail.append(&mut part.mail);
+        self.late_rows += part.late_rows;
+        self.note_hotspot(part.hotspot);
+        self.account.add(part.account, &origin.account);
+    }
+
+    pub fn note_hotspot(&mut self, hotspot: Option<Hotspot>) {
+        self.hotspot = self.hotspot.take().into_iter().chain(hotspot).max_by_key(|hotspot| hotspot.micros);
     }
 
     pub fn begin_later_step(&mut self, step: Step, fuel: Fuel) {
@@ -145,10 +231,15 @@ impl Flight {
         self.is_ending() && !self.has_earlier_steps
     }
 
-    pub fn take_payloads(&mut self, stage: usize, members: usize) -> Vec<Bytes> {
-        let Waiting { payloads, bytes, .. } = std::mem::take(&mut self.waiting[stage]);
-        self.waiting_bytes -= bytes.values().sum::<u64>();
-        payloads.map_or_else(|| vec![Bytes::new(); members], Payloads::finish)
+    /// Those of the next stage: one or more sets, each with a payload for each rank.
+    pub fn take_payloads(&mut self, members: usize) -> Vec<Vec<Bytes>> {
+        let take = |mail: &mut Mail| {
+            let Waiting { payloads, bytes, .. } = std::mem::take(mail.waiting.get_mut(self.stage + 1)?);
+            mail.bytes -= bytes.values().sum::<u64>();
+            payloads.map(Payloads::finish)
+        };
+        let sets = Vec::from_iter(self.mail.iter_mut().filter_map(take));
+        if sets.is_empty() { vec![vec![Bytes::new(); members]] } else { sets }
     }
 
     /// Lets `write` add records for a stage, and returns how many bytes it did. `input` is the one that the node is reading.
@@ -160,7 +251,7 @@ impl Flight {
         stage: usize,
         write: impl FnOnce(&mut Outbox),
     ) -> u64 {
-        let Waiting { payloads, expected_bytes, uncharged_bytes, .. } = &mut self.waiting[stage];
+        let Waiting { payloads, expected_bytes, uncharged_bytes, .. } = Mail::last(&mut self.mail).waiting_for(stage);
         let held_before = held_bytes();
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
@@ -181,17 +272,31 @@ impl Flight {
 
     /// Counts records that wait for a vertex against the memory budget.
     pub(super) fn charge(&mut self, vertex: usize, stage: usize, bytes: u64) {
-        *self.waiting[stage].bytes.entry(vertex).or_default() += bytes;
-        self.waiting_bytes += bytes;
+        let mail = Mail::last(&mut self.mail);
+        *mail.waiting_for(stage).bytes.entry(vertex).or_default() += bytes;
+        mail.bytes += bytes;
     }
 
     pub fn bytes(&self) -> u64 {
-        self.waiting_bytes
+        self.mail.iter().map(|mail| mail.bytes).sum()
     }
 
     /// The vertex with the most bytes waiting.
     pub(super) fn greediest(&self) -> Option<usize> {
-        let waiting = self.waiting.iter().flat_map(|waiting| &waiting.bytes);
+        let waiting = self.mail.iter().flat_map(|mail| &mail.waiting).flat_map(|waiting| &waiting.bytes);
         waiting.max_by_key(|(_, bytes)| **bytes).map(|(vertex, _)| *vertex)
+    }
+}
+
+impl Mail {
+    fn last(all: &mut [Mail]) -> &mut Mail {
+        all.last_mut().expect("a flight that is running has its mail")
+    }
+
+    fn waiting_for(&mut self, stage: usize) -> &mut Waiting {
+        if self.waiting.len() <= stage {
+            self.waiting.resize_with(stage + 1, Waiting::default);
+        }
+        &mut self.waiting[stage]
     }
 }

@@ -35,8 +35,9 @@ impl Run<'_> {
     pub(super) fn flush_gathered(&mut self) -> Result<(), OverBudget> {
         let vertices = &self.circuit.vertices;
         // The operator that is emitting is borrowed, and is not stateless.
-        let is_stateless =
-            |vertex: &usize| vertices[*vertex].role.try_borrow().is_ok_and(|role| matches!(*role, Role::Stateless(_)));
+        let is_stateless = |vertex: &usize| {
+            vertices[*vertex].role.try_borrow().is_some_and(|role| matches!(*role, Role::Stateless(_)))
+        };
         let mut next = 0;
         while self.layout.is_frugal
             && let Some(vertex) = self.flight.unflushed.range(next..).copied().find(is_stateless)

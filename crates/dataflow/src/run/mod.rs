@@ -1,8 +1,11 @@
-//! One stage of one step. Operators receive their records, and what they emit is pushed depth first through the
+//! A morsel of one stage of one step. Operators receive their records, and what they emit is pushed depth first through the
 //! stateless vertices until it reaches sending halves. Only vertices with input are touched.
 
+mod agenda;
+mod calls;
 mod flight;
 mod frugal;
+mod hold;
 mod limits;
 mod retractions;
 mod waiting;
@@ -11,32 +14,28 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use arrow::array::ArrayRef;
-use bytes::Bytes;
 use freshet_limits::interruption_point;
 use freshet_operators::{
     Context, Emit, Errors, Outbox, OverBudget, Pairing, PartialRecords, Record, Records, Wake, Watermarks,
 };
-use freshet_plan::Placement;
 use freshet_protocol::Vnode;
 use freshet_protocol::engine::Layout;
 use freshet_protocol::step::Fuel;
 use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
-use freshet_state::State;
+use freshet_state::Tables;
 
+pub use self::agenda::{Agenda, Call, Morsel, StageInput, morsels};
 pub use self::flight::Flight;
+pub use self::hold::{Hold, LanePart};
 pub use self::limits::Room;
-use crate::backlog;
+use crate::attribution::Tally;
 use crate::bag::Received;
 use crate::blame::Probe;
-use crate::circuit::{Circuit, Kind, Port, Role, is_new_minute};
+use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::clock;
 use crate::digest;
-use crate::history::History;
-use crate::lane::Stop;
-use crate::ledger::{self, Ledger};
 use crate::overdue::Overdue;
-use crate::unfinished;
 
 /// A join is exploding once it has read stored rows again for this many pairs, and for so many times as many as it has
 /// read for the first time.
@@ -67,6 +66,7 @@ pub struct Run<'a> {
     storing_nanos: u64,
     /// The vertices that have lost a row which they never had.
     unsound: BTreeSet<usize>,
+    pub tally: Tally,
 }
 
 impl<'a> Run<'a> {
@@ -78,144 +78,8 @@ impl<'a> Run<'a> {
         room: Room,
         probe: &'a Probe,
     ) -> Self {
-        let (runaway, running, storing_nanos, unsound) = Default::default();
-        Self { circuit, flight, layout, owned, room, probe, runaway, running, storing_nanos, unsound }
-    }
-
-    pub fn stage(
-        &mut self,
-        stage: usize,
-        payloads: &[Bytes],
-        state: &mut State,
-        history: &mut History,
-    ) -> Result<(), Stop> {
-        let (circuit, epoch) = (self.circuit, self.flight.epoch);
-        let (mut runs, mut errors, mut doubts) = (Vec::new(), Vec::new(), Vec::new());
-        for mut payload in payloads.iter().map(|payload| &payload[..]) {
-            while !payload.is_empty() {
-                let (node, records) = Records::take(&mut payload)?;
-                match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].stage == stage) {
-                    Some(vertex) => runs.push((vertex, Some(records))),
-                    None if node == ledger::NODE => self.read_records(records, &mut errors)?,
-                    None if node == backlog::DOUBTS_NODE => self.read_records(records, &mut doubts)?,
-                    None if node == unfinished::node(epoch) => self.note_leftovers(records)?,
-                    None => return Err(Stop::Malformed(format!("stage {stage} has no {node:?}"))),
-                }
-            }
-        }
-        if self.flight.is_behind_explosion || self.has_unfinished_explosion() {
-            self.probe.follow_explosion();
-        }
-        let is_opening = self.flight.is_opening;
-        if is_opening {
-            runs.extend(
-                circuit
-                    .woken(
-                        stage,
-                        self.flight.first,
-                        self.flight.watermarks_moved,
-                        is_new_minute(self.flight.previous_time, self.flight.time),
-                    )
-                    .map(|vertex| (vertex, None)),
-            );
-        }
-        for vertex in self.due_queues(stage) {
-            if matches!(*circuit.vertices[vertex].role.borrow(), Role::Stateless(_)) {
-                self.timed(vertex, |run| run.resume_transform(vertex, state))?;
-            } else {
-                runs.push((vertex, None));
-            }
-        }
-        runs.sort_by_key(|(vertex, _)| *vertex);
-        self.sweep(stage, state);
-
-        let (mut records, mut intake) = (Vec::new(), self.flight.fuel);
-        for runs in runs.chunk_by(|a, b| a.0 == b.0) {
-            let (vertex, is_woken) = (runs[0].0, runs.iter().any(|(_, run)| run.is_none()));
-            let this = &circuit.vertices[vertex];
-            let node = this.node;
-            let followed_table = this.history.filter(|_| this.owner.is_some() && self.flight.is_undivided());
-            self.flight.changed.extend((this.owner.is_some() || this.view.is_some()).then_some(vertex));
-            self.timed(vertex, |this| {
-                records.clear();
-                runs.iter().filter_map(|(_, run)| *run).try_for_each(|run| this.read_records(run, &mut records))?;
-                this.put_aside(vertex, &mut records, state);
-                let queued = this.take_queued(vertex, &mut intake, state);
-                if !queued.is_empty() {
-                    assert!(records.is_empty(), "{node:?} has got records that pass those in its queue");
-                    let mut records = Vec::new();
-                    this.read_records(Records::new(&queued), &mut records)?;
-                    this.receive(vertex, &mut records, state, history)?;
-                } else if is_woken && is_opening || !this.has_backlog(vertex) {
-                    this.receive(vertex, &mut records, state, history)?;
-                }
-                if let Some(name) = followed_table {
-                    crate::keyed::record_changes(state.tables(node, epoch), name, epoch, history);
-                }
-                Ok::<_, Stop>(())
-            })?;
-            self.probe.calm();
-        }
-        self.check_retractions(stage, state)?;
-        for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].stage == stage) {
-            let (time, leaps) = (self.flight.time, self.flight.leaps.clone());
-            if is_opening && (self.flight.first || retention.is_due(self.flight.previous_time, time, &leaps)) {
-                self.flight.changed.push(vertex);
-                self.timed(vertex, |_| {
-                    retention.expire(state.tables(circuit.vertices[vertex].node, epoch), time, &leaps)
-                });
-            }
-        }
-        for purge in circuit.purges.iter().filter(|purge| is_opening && circuit.vertices[purge.vertex].stage == stage) {
-            if self.has_backlog(purge.vertex) {
-                continue;
-            }
-            self.timed(purge.vertex, |run| {
-                let reading = |bytes| run.probe.reads.add_rows(0, bytes as usize);
-                purge.advance(circuit, state, epoch, run.owned, reading);
-            });
-        }
-        if is_opening {
-            circuit.backlogs.borrow_mut().maintain(state, epoch, stage);
-        }
-        if stage == 0 && self.flight.step.round == 0 {
-            self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
-        }
-        while let Some(vertex) = self.flight.unflushed.pop_first() {
-            self.timed(vertex, |run| run.flush(vertex))?;
-        }
-        self.announce_leftovers(stage, state);
-
-        if stage == circuit.depth() {
-            // Only sinks and tables run in this stage, and they raise no errors.
-            Ledger::open(state, epoch).close_step(circuit, self.flight, &errors)?;
-            circuit.backlogs.borrow().keep_doubts(state, (epoch, self.flight.time), &doubts)?;
-            if self.flight.is_ending() {
-                let Flight { time, births, table_rows, has_earlier_steps, .. } = &*self.flight;
-                let table_rows = if *has_earlier_steps { &[] } else { &table_rows[..] };
-                circuit.backlogs.borrow_mut().end_epoch(circuit, state, (epoch, *time), births, table_rows);
-            }
-            return Ok(());
-        }
-        self.check_batches()?;
-        let raised = std::mem::take(&mut self.flight.raised);
-        let doubts = std::mem::take(&mut self.flight.doubts);
-        if !raised.is_empty() {
-            let doubts = doubts.finish(circuit.backlogs.borrow().ways(circuit), &raised);
-            if !doubts.is_empty() {
-                self.flight.send(
-                    self.layout,
-                    (backlog::DOUBTS_NODE, Placement::BY_HASH),
-                    None,
-                    circuit.depth(),
-                    |outbox| doubts.iter().for_each(|doubt| outbox.send(ledger::HOME, &[&ledger::encode(doubt)])),
-                );
-            }
-            self.flight.send(self.layout, (ledger::NODE, Placement::BY_HASH), None, circuit.depth(), |outbox| {
-                raised.send(circuit, outbox)
-            });
-        }
-        Ok(())
+        let (runaway, running, storing_nanos, unsound, tally) = Default::default();
+        Self { circuit, flight, layout, owned, room, probe, runaway, running, storing_nanos, unsound, tally }
     }
 
     /// Only those for this lane.
@@ -227,37 +91,35 @@ impl<'a> Run<'a> {
         })
     }
 
-    fn receive(
-        &mut self,
-        vertex: usize,
-        records: &mut [Record],
-        state: &mut State,
-        history: &mut History,
-    ) -> Result<(), OverBudget> {
+    fn receive(&mut self, vertex: usize, records: &mut [Record], hold: &mut Hold) -> Result<(), OverBudget> {
         let bytes = records.iter().map(|record| record.bytes.len()).sum();
         self.circuit.frontiers.note_received((self.circuit.vertices[vertex].stage, vertex), bytes);
         self.probe.reads.add_items(records.len(), bytes);
         let began = clock::now();
-        self.apply(vertex, records, state, history)?;
-        self.circuit.costs.attribution.charge_records(records, self.flight.local_vnode, clock::now() - began);
+        let this = &self.circuit.vertices[vertex];
+        let holder = if this.kind == Kind::Kernel { &self.circuit.vertices[this.inputs[0].vertex] } else { this };
+        if let Some(received) = hold.tables(holder.node, |tables| self.apply(vertex, records, tables))? {
+            self.publish(vertex, &received, hold);
+        }
+        let took = clock::now() - began;
+        self.circuit.costs.note_call(vertex, took);
+        self.tally.charge_records(&self.circuit.costs.vnode_nanos, records, self.flight.local_vnode, took);
         Ok(())
     }
 
-    fn apply(
+    /// Returns what a view has received.
+    fn apply<'r>(
         &mut self,
         vertex: usize,
-        records: &mut [Record],
-        state: &mut State,
-        history: &mut History,
-    ) -> Result<(), OverBudget> {
+        records: &mut [Record<'r>],
+        tables: Tables,
+    ) -> Result<Option<Received<'r>>, OverBudget> {
         let (this, epoch, time) = (&self.circuit.vertices[vertex], self.flight.epoch, self.flight.time);
-        let holder = if this.kind == Kind::Kernel { &self.circuit.vertices[this.inputs[0].vertex] } else { this };
-        let tables = state.tables(holder.node, epoch);
         if tables.have_spilled() {
             // The keys of one vnode share the indexes and often the blocks of its sorted runs, so they are read together.
             records.sort_by_key(|record| record.vnode);
         }
-        match &mut *this.role.borrow_mut() {
+        match &mut *this.role.borrow() {
             Role::Stateful(operator) => {
                 let wanted = matches!(operator.wake(), Wake::OnWatermark | Wake::EveryEpoch);
                 let watermarks = &if wanted {
@@ -283,36 +145,45 @@ impl<'a> Run<'a> {
                     overdue.assert_none();
                 }
                 if operator.has_unsent() {
-                    self.circuit.unsent.borrow_mut().insert(vertex);
+                    self.circuit.unsent.lock().insert(vertex);
                 }
                 if outcome.is_err() && self.flight.bytes() <= self.room.bytes {
                     // There is memory left, so unless a reader made too many rows, this operator did.
                     self.runaway.get_or_insert(vertex);
                 }
-                outcome
+                outcome.map(|()| None)
             }
             Role::Bag(_) if let Some((_, retention)) = self.circuit.expiring.iter().find(|(it, _)| *it == vertex) => {
                 retention.receive(tables, time, records);
-                Ok(())
+                Ok(None)
             }
             Role::Bag(bag) => {
-                let Received { changes, negative } = bag.receive(tables, records);
+                let received = bag.receive(tables, records);
+                let changes = &received.changes;
                 if let Some(vnode) = self.flight.local_vnode.filter(|_| !changes.is_empty()) {
                     digest::add(tables, vnode, digest::of_rows(changes.iter().map(|(_, row, count)| (*row, *count))));
                 }
-                self.note_negative_rows(vertex, &negative, state);
-                if let Some(view) = this.history.filter(|_| epoch > bag.silent_until && self.flight.is_undivided()) {
-                    history.record(view, epoch, &changes);
-                }
-                if this.view.is_some() {
-                    self.circuit.backlogs.borrow_mut().record(state, this.node, (epoch, time), &changes);
-                }
-                Ok(())
+                Ok(Some(received))
             }
             Role::Source | Role::Gate(_) | Role::Stamp | Role::Stateless(_) => {
                 unreachable!("nothing is sent to {:?}", this.node)
             }
         }
+    }
+
+    /// Gives a view's changes to its subscribers and its sinks.
+    fn publish(&mut self, vertex: usize, Received { changes, negative }: &Received, hold: &mut Hold) {
+        let (this, epoch, time) = (&self.circuit.vertices[vertex], self.flight.epoch, self.flight.time);
+        let is_silent = matches!(&*this.role.borrow(), Role::Bag(bag) if epoch <= bag.silent_until);
+        hold.lane(|lane| {
+            self.note_negative_rows(vertex, negative, &mut lane.state);
+            if let Some(view) = this.history.filter(|_| !is_silent && self.flight.is_undivided()) {
+                lane.history.record(view, epoch, changes);
+            }
+            if this.view.is_some() {
+                lane.backlogs.record(&mut lane.state, this.node, (epoch, time), changes);
+            }
+        });
     }
 
     pub fn emit(&mut self, output: Port, batch: &Batch) -> Result<(), OverBudget> {
@@ -327,7 +198,7 @@ impl<'a> Run<'a> {
         circuit.costs.count_output(output.vertex, records.rows());
         for &Port { vertex, index } in &circuit.vertices[output.vertex].outputs[output.index].readers {
             circuit.costs.count_input(vertex, records.rows());
-            let Role::Stateful(owner) = &mut *circuit.vertices[vertex].role.borrow_mut() else {
+            let Role::Stateful(owner) = &mut *circuit.vertices[vertex].role.borrow() else {
                 unreachable!("only an aggregate reads a pre-aggregation")
             };
             self.send(vertex, Some(index), records.rows(), |outbox| owner.push_records(index, records, outbox))?;
@@ -336,11 +207,12 @@ impl<'a> Run<'a> {
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
-        if matches!(*self.circuit.vertices[vertex].role.borrow(), Role::Stateless(_) | Role::Stateful(_)) {
+        let mut role = self.circuit.vertices[vertex].role.borrow();
+        if matches!(*role, Role::Stateless(_) | Role::Stateful(_)) {
             self.flight.unflushed.insert(vertex);
         }
         self.circuit.costs.count_input(vertex, batch.len());
-        self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
+        self.timed(vertex, |run| match &mut *role {
             Role::Stateless(_) if run.is_too_late_for(vertex, batch) => {
                 run.defer_rows(vertex, batch, 0);
                 Ok(())
@@ -367,7 +239,7 @@ impl<'a> Run<'a> {
     }
 
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
-        match &mut *self.circuit.vertices[vertex].role.borrow_mut() {
+        match &mut *self.circuit.vertices[vertex].role.borrow() {
             Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
             Role::Stateful(operator) => self.send(vertex, None, 0, |outbox| operator.flush(outbox)),
             Role::Source | Role::Gate(_) | Role::Stamp | Role::Bag(_) => Ok(()),
@@ -414,6 +286,7 @@ impl<'a> Run<'a> {
         let now = clock::now();
         let (vertex, since) = std::mem::replace(&mut self.running, next.map(|next| (next, now)))?;
         self.circuit.costs.charge(vertex, now - since);
+        self.tally.charge(vertex, now - since);
         Some(vertex)
     }
 }
@@ -477,14 +350,9 @@ impl Errors for Emitter<'_, '_> {
 
     fn error_in_row(&mut self, output: Option<u32>, error: &Error, count: i64, row: &dyn Fn(usize) -> ArrayRef) {
         self.error(output, error, count);
-        let (circuit, backlogs) = (self.run.circuit, self.run.circuit.backlogs.borrow());
-        if !backlogs.is_empty() && *error != Error::OF_BATCH {
-            self.run.flight.doubts.note(
-                backlogs.ways(circuit),
-                (circuit.vertices[self.vertex].node, output),
-                count,
-                row,
-            );
+        let circuit = self.run.circuit;
+        if circuit.has_backlogs() && *error != Error::OF_BATCH {
+            self.run.flight.doubts.note(circuit.ways(), (circuit.vertices[self.vertex].node, output), count, row);
         }
     }
 }

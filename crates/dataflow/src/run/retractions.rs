@@ -62,14 +62,19 @@ impl Run<'_> {
         false
     }
 
-    /// Ends a stage.
-    pub(super) fn check_retractions(&mut self, stage: usize, state: &mut State) -> Result<(), Stop> {
-        if stage == self.circuit.depth() && self.flight.is_ending() && !self.flight.is_undivided() {
+    /// Ends a step.
+    pub(super) fn check_negative_rows(&mut self, state: &mut State) -> Result<(), Stop> {
+        if self.flight.is_ending() && !self.flight.is_undivided() {
             let list = unfinished::open(state, self.flight.epoch).map(NEGATIVE_ROWS_SLOT);
             for vnode in list.vnodes() {
                 list.for_each(vnode, |key, _| self.unsound.extend(self.circuit.find(decode::<NodeId>(key))));
             }
         }
+        self.check_retractions()
+    }
+
+    /// Ends a morsel.
+    pub(super) fn check_retractions(&self) -> Result<(), Stop> {
         let views: BTreeSet<_> = self.unsound.iter().flat_map(|vertex| self.blame(*vertex, None)).collect();
         let (code, message) = NEVER_ADDED;
         let failures: Vec<_> = views.into_iter().map(|view| Failure::stopped(view, code, message)).collect();

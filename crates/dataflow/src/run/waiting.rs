@@ -12,9 +12,9 @@ use freshet_protocol::step::Fuel;
 use freshet_rows::{Batch, Changes, Codec, Malformed, varint};
 use freshet_state::State;
 
-use super::{Emitter, Run, is_explosion};
-use crate::circuit::{Port, Role};
-use crate::lane::Stop;
+use super::{Emitter, Flight, Hold, Run, is_explosion};
+use crate::circuit::{Circuit, Port, Role};
+use crate::lane::{Lane, Stop};
 use crate::unfinished;
 use crate::unfinished::pace::Pace;
 use crate::unfinished::queue::Queue;
@@ -22,33 +22,45 @@ use crate::unfinished::queue::Queue;
 /// The record of a lane whose work left is an exploding join's. Any other is empty.
 const EXPLODES: &[u8] = &[1];
 
-impl Run<'_> {
+impl Flight {
     /// Whether a vertex may get none of its records in this step.
-    fn must_wait(&self, vertex: usize) -> bool {
-        let Pace::Waits { for_all_input, .. } = self.circuit.paces[vertex] else { return false };
-        self.flight.is_behind || for_all_input && !self.flight.step.is_of_last_part()
+    fn must_wait(&self, circuit: &Circuit, vertex: usize) -> bool {
+        let Pace::Waits { for_all_input, .. } = circuit.paces[vertex] else { return false };
+        self.is_behind || for_all_input && !self.step.is_of_last_part()
     }
 
+    fn has_queue(&self, vertex: usize) -> bool {
+        self.queues.get(&vertex).is_some_and(|queue| !queue.is_empty())
+    }
+
+    /// The vertices of the running stage that have records from earlier steps, and may work on them.
+    pub fn due_queues(&self, circuit: &Circuit) -> Vec<usize> {
+        let queued = self.queues.keys().copied().filter(|vertex| circuit.vertices[*vertex].stage == self.stage);
+        queued.filter(|vertex| self.has_queue(*vertex) && !self.must_wait(circuit, *vertex)).collect()
+    }
+
+    pub(super) fn has_unfinished_explosion(&self) -> bool {
+        self.pairings.values().any(is_explosion)
+    }
+
+    /// Takes what other lanes have [announced](Run::announce_leftovers).
+    pub(super) fn note_leftovers(&mut self, records: Records) -> Result<(), Malformed> {
+        self.is_behind = true;
+        records.visit(|record| self.is_behind_explosion |= record.bytes == EXPLODES)
+    }
+}
+
+impl Run<'_> {
     pub(super) fn may_defer(&self, vertex: usize) -> bool {
         self.circuit.paces[vertex] != Pace::AtOnce
     }
 
-    pub(super) fn has_queue(&self, vertex: usize) -> bool {
-        self.flight.queues.get(&vertex).is_some_and(|queue| !queue.is_empty())
-    }
-
     pub(super) fn has_backlog(&self, vertex: usize) -> bool {
-        self.must_wait(vertex) || self.has_queue(vertex)
-    }
-
-    /// The vertices of a stage that have records from earlier steps, and may work on them.
-    pub(super) fn due_queues(&self, stage: usize) -> Vec<usize> {
-        let queued = self.flight.queues.keys().copied().filter(|vertex| self.circuit.vertices[*vertex].stage == stage);
-        queued.filter(|vertex| self.has_queue(*vertex) && !self.must_wait(*vertex)).collect()
+        self.flight.must_wait(self.circuit, vertex) || self.flight.has_queue(vertex)
     }
 
     /// Moves the records that have come for a vertex to its queue, unless it is to get them all now.
-    pub(super) fn put_aside(&mut self, vertex: usize, records: &mut Vec<Record>, state: &mut State) {
+    pub(super) fn put_aside(&mut self, vertex: usize, records: &mut Vec<Record>, hold: &mut Hold) {
         if !matches!(self.circuit.paces[vertex], Pace::Waits { .. }) || records.is_empty() {
             return;
         }
@@ -68,7 +80,7 @@ impl Run<'_> {
                 queue.push(record, Some(operator.turn(&record)), fuel);
             }
         });
-        self.store_queue(vertex, state);
+        hold.lane(|lane| self.store_queue(vertex, &mut lane.state));
     }
 
     fn store_queue(&mut self, vertex: usize, state: &mut State) {
@@ -78,30 +90,35 @@ impl Run<'_> {
         }
     }
 
-    /// Takes the records that an operator is to get now out of its queue. They burn `intake`, which a stage's operators share.
-    pub(super) fn take_queued(&mut self, vertex: usize, intake: &mut Fuel, state: &mut State) -> Vec<u8> {
-        if !self.has_queue(vertex) || self.must_wait(vertex) {
+    /// Takes the records that an operator is to get now out of its queue. They burn the stage's [`Flight::intake`].
+    pub(super) fn take_queued(&mut self, vertex: usize, hold: &mut Hold) -> Vec<u8> {
+        if !self.flight.has_queue(vertex) || self.flight.must_wait(self.circuit, vertex) {
             return Vec::new();
         }
+        let mut intake = self.flight.intake;
         if self.flight.fuel_left.is_empty() {
-            *intake = self.flight.fuel_left;
+            intake.burn(u64::MAX, u64::MAX);
         }
         let (fuel, pace) = (self.flight.fuel, self.circuit.paces[vertex]);
         let splits = matches!(pace, Pace::Waits { splits_vnodes: true, .. });
-        self.take(vertex, state, intake, |turn| if splits && turn.is_some() { fuel } else { Fuel::UNLIMITED })
+        let taken =
+            self.take(vertex, hold, &mut intake, |turn| if splits && turn.is_some() { fuel } else { Fuel::UNLIMITED });
+        self.flight.intake = intake;
+        taken
     }
 
     /// As [`Queue::take`].
     fn take(
         &mut self,
         vertex: usize,
-        state: &mut State,
+        hold: &mut Hold,
         fuel: &mut Fuel,
         vnode_fuel: impl Fn(Option<u8>) -> Fuel,
     ) -> Vec<u8> {
-        let tables = unfinished::open(state, self.flight.epoch);
+        let (node, epoch) = (self.circuit.vertices[vertex].node, self.flight.epoch);
         let queue: &mut Queue = self.flight.queues.entry(vertex).or_default();
-        self.probe.uncharged(|| queue.take(self.circuit.vertices[vertex].node, tables, fuel, vnode_fuel))
+        let take = |lane: &mut Lane| queue.take(node, unfinished::open(&mut lane.state, epoch), fuel, vnode_fuel);
+        self.probe.uncharged(|| hold.lane(take))
     }
 
     pub(super) fn defer(&mut self, vertex: usize, vnode: Vnode, bytes: &[u8]) {
@@ -144,16 +161,16 @@ impl Run<'_> {
     }
 
     /// Has a transform go on with deferred rows, a page at a time, while the stage has fuel.
-    pub(super) fn resume_transform(&mut self, vertex: usize, state: &mut State) -> Result<(), Stop> {
+    pub(super) fn resume_transform(&mut self, vertex: usize, hold: &mut Hold) -> Result<(), Stop> {
         self.flight.unflushed.insert(vertex);
-        let Role::Stateless(transform) = &mut *self.circuit.vertices[vertex].role.borrow_mut() else {
+        let Role::Stateless(transform) = &mut *self.circuit.vertices[vertex].role.borrow() else {
             unreachable!("only a transform defers rows")
         };
         let (codec, least) = (self.input_codec(vertex), Fuel { rows: 1, bytes: 1 });
         // These defer the same rows over and over, which must not count as read each time.
         let defers_again = matches!(self.task_of(vertex), Some(Task::Op(Op::Series { .. } | Op::Unnest(_))));
         while !self.flight.fuel_left.is_empty() {
-            let (page, mut records) = (self.take(vertex, state, &mut { least }, |_| least), Vec::new());
+            let (page, mut records) = (self.take(vertex, hold, &mut { least }, |_| least), Vec::new());
             if page.is_empty() {
                 break;
             }
@@ -173,26 +190,17 @@ impl Run<'_> {
         Ok(())
     }
 
-    pub(super) fn has_unfinished_explosion(&self) -> bool {
-        self.flight.pairings.values().any(is_explosion)
-    }
-
-    /// Takes what other lanes have [announced](Self::announce_leftovers).
-    pub(super) fn note_leftovers(&mut self, records: Records) -> Result<(), Malformed> {
-        self.flight.is_behind = true;
-        records.visit(|record| self.flight.is_behind_explosion |= record.bytes == EXPLODES)
-    }
-
     /// Ends a stage: stores what its vertices have deferred, and tells all lanes if that needs another round.
-    pub(super) fn announce_leftovers(&mut self, stage: usize, state: &mut State) {
+    pub(super) fn announce_leftovers(&mut self, state: &mut State) {
+        let stage = self.flight.stage;
         // An operator that must wait may have been woken without records, and have deferred work too.
         for vertex in Vec::from_iter(self.flight.queues.keys().copied()) {
             if self.circuit.vertices[vertex].stage == stage {
                 self.store_queue(vertex, state);
             }
         }
-        if !self.due_queues(stage).is_empty() {
-            let (node, explodes) = (unfinished::node(self.flight.epoch), self.has_unfinished_explosion());
+        if !self.flight.due_queues(self.circuit).is_empty() {
+            let (node, explodes) = (unfinished::node(self.flight.epoch), self.flight.has_unfinished_explosion());
             self.flight.send(self.layout, (node, freshet_plan::Placement::BY_HASH), None, stage + 1, |outbox| {
                 outbox.send(Vnode::SHARED, &[if explodes { EXPLODES } else { &[] }])
             });

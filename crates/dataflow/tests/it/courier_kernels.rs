@@ -13,7 +13,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{Int64Type, TimestampMicrosecondType};
-use freshet_dataflow::local::Local;
+use freshet_dataflow::local::{Crews, Local};
 use freshet_plan::kernel::Strategy;
 use freshet_plan::{Table, Task, Type};
 use freshet_protocol::results::Source;
@@ -60,6 +60,22 @@ fn with_every_lookup_in_a_kernel() {
 #[test]
 fn in_tiny_steps() {
     compare(2, &Form { epochs: 12, ..PLAIN }, |seed| Local::new(2, seed).in_tiny_steps());
+}
+
+/// No result may depend on how a stage is cut into tasks, or on their order.
+#[test]
+fn in_a_drawn_schedule() {
+    compare(6, &Form { epochs: 12, parts: 2, ..PLAIN }, |seed| Local::new(2, seed).with_crews(Crews::Drawn));
+}
+
+#[test]
+fn on_threads_that_share_the_lanes() {
+    compare(7, &Form { epochs: 12, ..PLAIN }, |seed| Local::new(2, seed).with_crews(Crews::Threads));
+}
+
+#[test]
+fn in_tiny_steps_on_threads_that_share_the_lanes() {
+    compare(8, &Form { epochs: 6, ..PLAIN }, |seed| Local::new(2, seed).with_crews(Crews::Threads).in_tiny_steps());
 }
 
 #[test]

@@ -88,7 +88,7 @@ pub(super) fn plan(
     let is_building = |team: &TeamId| sealed.building.contains_key(team);
     new.pools.teams.pool_workers.clear();
     for worker in status.workers.iter().filter(|worker| worker.state != WorkerState::Down) {
-        *new.pools.teams.pool_workers.entry(worker.pool.clone()).or_default() += 1;
+        *new.pools.teams.pool_workers.entry(worker.pool.clone()).or_default() += usize::from(worker.threads);
     }
     freshet_sharing::update_teams(old, new, is_building, stopped, kept)
         .map_err(|reason| refusal(new, reason, ask_for_loan))
@@ -462,6 +462,7 @@ mod tests {
         new.pools.settings.insert("side".into(), Default::default());
         for (cpu_ms, is_denied) in [(0, false), (100, true)] {
             let member = WorkerStatus {
+                threads: 1,
                 name: "s1".into(),
                 pool: "side".into(),
                 teams: Vec::new(),

@@ -89,6 +89,7 @@ impl Pool {
             }
         };
         let worker = WorkerStatus {
+            threads: 1,
             pool: DEFAULT_POOL.into(),
             state: WorkerState::Active,
             has_spare_room: true,

@@ -1,0 +1,213 @@
+//! The tasks of one stage. Payloads are sorted by lane. Each lane then *opens* the stage, which gives its morsels, and *closes* it
+//! once those have run. The stage ends when all lanes have.
+
+use std::any::Any;
+use std::cmp::Reverse;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use freshet_operators::divide_payloads;
+use freshet_protocol::Epoch;
+use freshet_protocol::engine::{Halt, LazyPayloads, Next};
+use freshet_protocol::fork::{Fork, ForkCause};
+use freshet_protocol::step::{Remaining, Step};
+use freshet_protocol::work::Work;
+use freshet_rows::Malformed;
+use parking_lot::Mutex;
+
+use super::{End, Stages, dealing};
+use crate::blame::Probe;
+use crate::crew::{Need, Task, Urgency};
+use crate::lane::{Closed, Lane, reading};
+use crate::run::{Agenda, Morsel, StageInput};
+use crate::source::Reading;
+
+/// In place of a task's length. It is short, and others wait for it.
+const AT_ONCE: u64 = u64::MAX;
+
+pub struct RunningStage {
+    stages: Arc<Stages>,
+    epoch: Epoch,
+    stage: usize,
+    /// Those that have been made and have not ended.
+    tasks: AtomicUsize,
+    /// By lane.
+    closed: Mutex<Vec<Option<Closed>>>,
+    panic: Mutex<Option<Box<dyn Any + Send>>>,
+    end: Mutex<Option<End>>,
+}
+
+type Followers = Result<Vec<Task>, Halt>;
+
+fn malformed(error: Malformed) -> Halt {
+    Halt::Malformed(error.to_string())
+}
+
+impl RunningStage {
+    pub fn new(stages: &Arc<Stages>, epoch: Epoch, stage: usize, end: End) -> Arc<Self> {
+        let closed = Mutex::new((0..stages.lanes.len()).map(|_| None).collect());
+        let (stages, end) = (Arc::clone(stages), Some(end).into());
+        Self { stages, epoch, stage, tasks: 0.into(), closed, panic: None.into(), end }.into()
+    }
+
+    /// It does nothing once any stage has halted.
+    fn task(
+        self: &Arc<Self>,
+        need: Need,
+        nanos: u64,
+        work: impl FnOnce(&Arc<Self>, &Arc<Probe>, &Need) -> Followers + Send + 'static,
+    ) -> Task {
+        self.tasks.fetch_add(1, SeqCst);
+        let this = Arc::clone(self);
+        let work = move |probe: &Arc<Probe>, need: &Need| {
+            let has_halted = this.stages.has_halted.load(SeqCst);
+            let followers = this.catching(|| if has_halted { Ok(Vec::new()) } else { work(&this, probe, need) });
+            if this.tasks.fetch_sub(1, SeqCst) == 1 {
+                this.end();
+            }
+            followers.unwrap_or_default()
+        };
+        Task { urgency: Urgency { epoch: Some(self.epoch), nanos: Reverse(nanos) }, need, work: Box::new(work) }
+    }
+
+    fn catching<T>(&self, work: impl FnOnce() -> Result<T, Halt>) -> Option<T> {
+        let outcome = catch_unwind(AssertUnwindSafe(|| reading(work)?)).unwrap_or_else(|panic| {
+            self.panic.lock().get_or_insert(panic);
+            Err(Halt::Interrupted)
+        });
+        outcome.map_err(|halt| self.stages.halt(halt)).ok()
+    }
+
+    /// `hands` are each lane's slices. Unless the epoch `is_ordinary`, it may have a lane compile a new circuit.
+    pub fn begin(self: &Arc<Self>, work: Work, step: Step, hands: Vec<Vec<Reading>>, is_ordinary: bool) -> Vec<Task> {
+        let work = Arc::new(work);
+        let open = |(index, readings)| {
+            let (work, need) =
+                (work.clone(), if is_ordinary { Need::Part(index, Vec::new()) } else { Need::Lane(index) });
+            self.task(need, AT_ONCE, move |this, _, _| {
+                let mut lane = this.stages.lanes.lock(index);
+                if lane.begin(&work, step)? {
+                    return this.open(index, &mut lane, StageInput::Slices(readings));
+                }
+                this.closed.lock()[index] = Some(Closed::default());
+                Ok(Vec::new())
+            })
+        };
+        hands.into_iter().enumerate().map(open).collect()
+    }
+
+    pub fn resume(self: &Arc<Self>, mut payloads: Vec<Bytes>, more: LazyPayloads) -> Task {
+        self.task(Need::Nothing, AT_ONCE, move |this, _, _| {
+            payloads.extend(more());
+            this.stages.make_room(payloads.iter().map(Bytes::len).sum());
+            if this.stages.lanes.len() == 1 {
+                return Ok(vec![this.opening(0, payloads)]);
+            }
+            let bundles = dealing::bundle(payloads).map_err(malformed)?;
+            let sorted = Arc::new(Mutex::new((bundles.len(), vec![Vec::new(); bundles.len()])));
+            let sort = |(index, bundle): (usize, Vec<Bytes>)| {
+                let sorted = Arc::clone(&sorted);
+                this.task(Need::Nothing, AT_ONCE, move |this, _, _| {
+                    let lanes = &this.stages.lanes;
+                    let by_lane = divide_payloads(&bundle, &lanes.of_vnodes, lanes.len()).map_err(malformed)?;
+                    let (unsorted, by_bundle) = &mut *sorted.lock();
+                    (*unsorted, by_bundle[index]) = (*unsorted - 1, by_lane);
+                    let open = |lane| {
+                        this.opening(lane, by_bundle.iter_mut().map(|it| std::mem::take(&mut it[lane])).collect())
+                    };
+                    Ok((0..lanes.len()).filter(|_| *unsorted == 0).map(open).collect())
+                })
+            };
+            Ok(bundles.into_iter().enumerate().map(sort).collect())
+        })
+    }
+
+    fn opening(self: &Arc<Self>, index: usize, payloads: Vec<Bytes>) -> Task {
+        self.task(Need::Part(index, Vec::new()), AT_ONCE, move |this, _, _| {
+            this.open(index, &mut this.stages.lanes.lock(index), StageInput::Payloads(payloads))
+        })
+    }
+
+    fn open(self: &Arc<Self>, index: usize, lane: &mut Lane, input: StageInput) -> Followers {
+        // Threads that page would evict each other's pages, so they had better take whole lanes, and turns.
+        let is_swapping = self.stages.settings.lock().is_swapping;
+        let morsel_nanos = self.stages.crew.morsel_nanos().filter(|_| !is_swapping());
+        let Agenda { morsels, closes_alone } = lane.open_stage(self.epoch, self.stage, input, morsel_nanos)?;
+        if morsels.is_empty() {
+            return Ok(vec![self.closing(index, closes_alone)]);
+        }
+        let unfinished = Arc::new(AtomicUsize::new(morsels.len()));
+        let task = |Morsel { calls, claims, nanos }| {
+            let (unfinished, need) = (unfinished.clone(), claims.map_or(Need::Lane(index), |it| Need::Part(index, it)));
+            self.task(need, nanos, move |this, probe, need| {
+                let (lanes, epoch) = (&this.stages.lanes, this.epoch);
+                match need {
+                    Need::Part(_, claims) => Lane::call_beside_others((lanes, index), epoch, probe, claims, calls)?,
+                    _ => lanes.lock(index).call(epoch, probe, calls)?,
+                }
+                Ok(Vec::from_iter((unfinished.fetch_sub(1, SeqCst) == 1).then(|| this.closing(index, closes_alone))))
+            })
+        };
+        Ok(morsels.into_iter().map(task).collect())
+    }
+
+    fn closing(self: &Arc<Self>, index: usize, is_alone: bool) -> Task {
+        let need = if is_alone { Need::Lane(index) } else { Need::Part(index, Vec::new()) };
+        self.task(need, AT_ONCE, move |this, probe, _| {
+            let closed = this.stages.lanes.lock(index).close_stage(this.epoch, probe, is_alone)?;
+            this.closed.lock()[index] = Some(closed);
+            Ok(Vec::new())
+        })
+    }
+
+    /// All its tasks have ended.
+    fn end(&self) {
+        let closed: Option<Vec<Closed>> = self.closed.lock().drain(..).collect();
+        let hotspot = closed.iter().flatten().filter_map(|it| it.hotspot.clone()).max_by_key(|it| it.micros);
+        let next = closed.and_then(|closed| self.catching(|| self.join(closed))).ok_or_else(|| {
+            self.stages.shared_sources.lock().withdraw_all();
+            self.stages.generation.lock().halt.clone().expect("only a halt keeps a lane from closing")
+        });
+        let end = self.end.lock().take().expect("a stage ends once");
+        end(self.panic.lock().take().map_or(Ok((next, hotspot)), Err));
+    }
+
+    fn join(&self, lanes: Vec<Closed>) -> Result<Next, Halt> {
+        let stages = &self.stages;
+        let (costly, is_fork) = {
+            let mut settings = stages.settings.lock();
+            lanes.iter().for_each(|lane| settings.limits.iter().for_each(|limits| limits.end_stage(lane.allocated)));
+            (settings.costly.take(), settings.is_fork)
+        };
+        if let Some(view) = costly {
+            let circuit = &stages.lanes.lock(0).circuit;
+            if circuit.sinks.contains_key(&view) && (!is_fork || circuit.wiring.serves_others_than(&[view])) {
+                return Err(Halt::Costly(Fork { views: vec![view], cause: ForkCause::Cpu }));
+            }
+        }
+        let remaining = lanes.iter().map(|lane| lane.remaining).max().unwrap_or(Remaining::Nothing);
+        let (late_rows, has_finished) = (lanes.iter().map(|lane| lane.late_rows).sum(), !lanes[0].is_open);
+        let mut by_rank: Vec<Vec<Bytes>> = Vec::new();
+        for payloads in lanes.into_iter().flat_map(|lane| lane.payloads) {
+            by_rank.resize(payloads.len(), Vec::new());
+            by_rank.iter_mut().zip(payloads).for_each(|(pieces, it)| pieces.extend((!it.is_empty()).then_some(it)));
+        }
+        let me = stages.generation.lock().me;
+        let own = by_rank.get_mut(me.index()).filter(|pieces| pieces.len() > 1).map(std::mem::take);
+        let join = |mut pieces: Vec<Bytes>| if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
+        let payloads = Vec::from_iter(by_rank.into_iter().map(join));
+        let next =
+            if payloads.is_empty() { Next::Done { late_rows, remaining } } else { Next::Send(payloads, remaining) };
+        if has_finished {
+            let mut first_lane = stages.lanes.lock(0);
+            stages.shared_sources.lock().finish(&mut first_lane, self.epoch);
+        }
+        let mut generation = stages.generation.lock();
+        generation.own_payloads.extend(own.map(|own| (self.epoch, own)));
+        generation.order.advance(self.epoch, &next);
+        Ok(next)
+    }
+}
