@@ -74,6 +74,7 @@ impl Dataflow {
 
     fn of(crew: Crew, lanes: usize, memory_budget: u64) -> Self {
         let lanes = Lanes::new((0..lanes).map(|_| Lane::new(memory_budget / lanes as u64)).collect());
+        lanes.iter().for_each(|mut lane| lane.is_shared = crew.divides_lanes());
         Self {
             disk: None,
             team: TeamId::default(),

@@ -59,6 +59,8 @@ pub struct Lane {
     /// For each stage of a step.
     pub fuel: Fuel,
     pub sizes: Sizes,
+    /// As [`Scope::is_shared`].
+    pub is_shared: bool,
     /// The memory of state and history, when it was last measured.
     pub held: u64,
     /// Something may have changed since the meter was read.
@@ -183,6 +185,7 @@ impl Lane {
                 stopped: self.left_out(&self.catalog, work.epoch),
                 elsewhere: layout.stopped.iter().filter(|stop| stop.is_elsewhere()).map(|stop| stop.view).collect(),
                 forked_for: &layout.forked_for,
+                is_shared: self.is_shared,
             };
             let is_torn = std::mem::take(&mut self.is_torn);
             let spares = if is_torn { Spares::default() } else { Spares::of(self.circuit_mut()) };

@@ -26,7 +26,8 @@ impl Circuit {
 
     pub fn claim_receiver(&self, vertex: usize, claims: &mut Vec<u32>) {
         let this = &self.vertices[vertex];
-        claims.extend([of_state(vertex), of_input(vertex)]);
+        claims.push(of_state(vertex));
+        claims.extend(this.sender.is_none().then(|| of_input(vertex)));
         claims.extend((this.kind == Kind::Kernel).then(|| of_state(this.inputs[0].vertex)));
     }
 

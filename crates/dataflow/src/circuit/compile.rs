@@ -48,6 +48,8 @@ struct Compiler<'a> {
     /// As [`reuse::readers`].
     readers: HashMap<NodeId, u64>,
     spares: Spares,
+    /// As [`Scope::is_shared`].
+    is_shared: bool,
     /// The nodes that only name a relation, and where its changes appear.
     aliases: HashMap<NodeId, (Source, Port)>,
     /// For the nodes that were planned before their table got more columns: where just their own columns appear.
@@ -110,6 +112,7 @@ impl Circuit {
             restored,
             readers: reuse::readers(graph, &nodes),
             spares,
+            is_shared: scope.is_shared,
             aliases: HashMap::default(),
             trimmed: HashMap::default(),
         };
@@ -223,6 +226,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                     concerns: self.kernels.first_concern(id, *stream),
                 });
                 let known: Vec<_> = known.collect();
+                let sender = self.sender(id, node, &known);
                 let of_kernel = self.kernels.build(id, &known, &|stream| self.read.contains(&stream));
                 let origin = |readers| Origin { readers, node: Arc::clone(node), inputs: known.clone() };
                 let origin = self.readers.get(&id).map(|readers| origin(*readers));
@@ -249,6 +253,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 let narrowing =
                     narrowed.and_then(|it| self.circuit.narrowings.get(&it)).filter(|_| !self.restored.contains(&id));
                 self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
+                self.circuit.vertices[vertex].sender = sender.map(Claimed::new);
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;
                 // Its errors need a deeper stage to be added up in, even while it is being built and no sink reads it.
@@ -256,6 +261,20 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 stages.resize(stages.len().max(stage + 2), Operators::default());
             }
         }
+    }
+
+    /// As [`Vertex::sender`]. These are the operators whose halves share nothing, and that kernels feed or are fed by.
+    fn sender(&mut self, id: NodeId, node: &Node, known: &[Input]) -> Option<Role> {
+        let sends_apart = matches!(node.task, Task::Totals(_) | Task::Facts(_) | Task::Dimension(_) | Task::Kernel(_));
+        if !self.is_shared || !sends_apart || std::env::var("TRIAL_NO_SENDERS").is_ok() {
+            return None;
+        }
+        let of_kernel = self.kernels.build(id, known, &|stream| self.read.contains(&stream));
+        let Built::Stateful(mut operator) = of_kernel.unwrap_or_else(|| freshet_operators::build(node, known)) else {
+            unreachable!("these tasks have state")
+        };
+        operator.place(self.graph.placed_as(id));
+        Some(Role::Stateful(operator))
     }
 
     /// Puts a filter before each input of a join that is narrowed, and returns the ports that the join is to read.
@@ -353,6 +372,7 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
             kind: Kind::Other,
             has_state: matches!(role, Role::Stateful(_) | Role::Bag(_)),
             role: Claimed::new(role),
+            sender: None,
             reach: OnceLock::new(),
         });
         vertex

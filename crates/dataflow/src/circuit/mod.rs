@@ -165,8 +165,17 @@ pub struct Vertex {
     pub has_state: bool,
     /// A vertex calls only later ones, so this is never borrowed twice.
     pub role: Claimed<Role>,
+    /// A second operator that is only ever the sending half, so that a later epoch can be pushed to it while the first receives.
+    sender: Option<Claimed<Role>>,
     /// As [`Circuit::claim_readers`].
     reach: OnceLock<Box<[u32]>>,
+}
+
+impl Vertex {
+    /// What its input is pushed to.
+    pub fn input_role(&self) -> &Claimed<Role> {
+        self.sender.as_ref().unwrap_or(&self.role)
+    }
 }
 
 /// The operators that matter for finding out which views are to blame for what an epoch uses.

@@ -18,6 +18,8 @@ pub struct Scope<'a> {
     pub elsewhere: Vec<ViewId>,
     /// As [`freshet_protocol::engine::Layout::forked_for`].
     pub forked_for: &'a [ViewId],
+    /// Several threads may run the circuit at once.
+    pub is_shared: bool,
 }
 
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.

@@ -77,6 +77,10 @@ impl Crew {
         self.pool.is_some()
     }
 
+    pub fn divides_lanes(&self) -> bool {
+        self.has_pool() || self.shift.lock().dice.is_some()
+    }
+
     /// How long a task should be. `None` if nothing is gained by dividing a lane's work.
     pub fn morsel_nanos(&self) -> Option<u64> {
         if self.has_pool() {

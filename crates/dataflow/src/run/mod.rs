@@ -198,7 +198,7 @@ impl<'a> Run<'a> {
         circuit.costs.count_output(output.vertex, records.rows());
         for &Port { vertex, index } in &circuit.vertices[output.vertex].outputs[output.index].readers {
             circuit.costs.count_input(vertex, records.rows());
-            let Role::Stateful(owner) = &mut *circuit.vertices[vertex].role.borrow() else {
+            let Role::Stateful(owner) = &mut *circuit.vertices[vertex].input_role().borrow() else {
                 unreachable!("only an aggregate reads a pre-aggregation")
             };
             self.send(vertex, Some(index), records.rows(), |outbox| owner.push_records(index, records, outbox))?;
@@ -207,7 +207,7 @@ impl<'a> Run<'a> {
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
-        let mut role = self.circuit.vertices[vertex].role.borrow();
+        let mut role = self.circuit.vertices[vertex].input_role().borrow();
         if matches!(*role, Role::Stateless(_) | Role::Stateful(_)) {
             self.flight.unflushed.insert(vertex);
         }
@@ -239,7 +239,7 @@ impl<'a> Run<'a> {
     }
 
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
-        match &mut *self.circuit.vertices[vertex].role.borrow() {
+        match &mut *self.circuit.vertices[vertex].input_role().borrow() {
             Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
             Role::Stateful(operator) => self.send(vertex, None, 0, |outbox| operator.flush(outbox)),
             Role::Source | Role::Gate(_) | Role::Stamp | Role::Bag(_) => Ok(()),
