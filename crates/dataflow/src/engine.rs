@@ -135,13 +135,13 @@ impl Dataflow {
     /// An epoch can't be divided, so one that is merely large may pass the budget by up to `overdraft` bytes.
     #[must_use]
     pub fn supervised(self, cpu_limit: Duration, overdraft: u64) -> Self {
-        let limits = Limits::new(cpu_limit, self.stages.crew.probes.len()).with_overdraft(overdraft);
+        let limits = Limits::new(cpu_limit, self.stages.crew.threads).with_overdraft(overdraft);
         self.under(limits)
     }
 
     /// As [`Dataflow::supervised`], on a simulated processor that takes `step` from one interruption point to the next.
     pub(crate) fn supervised_in_steps(self, cpu_limit: Duration, step: Duration) -> Self {
-        let limits = Limits::new(cpu_limit, self.stages.crew.probes.len()).simulated(step);
+        let limits = Limits::new(cpu_limit, self.stages.crew.threads).simulated(step);
         self.under(limits)
     }
 

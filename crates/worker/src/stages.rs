@@ -54,14 +54,18 @@ impl Worker {
         self.start_stages();
         let needs_job = self.compute.concurrent_stages().is_none();
         let member = self.sound_member().filter(|member| member.fault.is_none())?;
-        member.held_stage.take().or_else(|| needs_job.then(|| member.pipeline.next(&mut member.exchange, member.needs_pause))?)
+        member
+            .held_stage
+            .take()
+            .or_else(|| needs_job.then(|| member.pipeline.next(&mut member.exchange, member.needs_pause))?)
     }
 
     /// Starts those that need no job.
     pub(crate) fn start_stages(&mut self) {
         let Worker { compute, member, stages, generation, .. } = self;
         let member = member.as_mut().filter(|member| member.is_running() && member.fault.is_none());
-        let Some((engine, Member { pipeline, exchange, held_stage, needs_pause, .. })) = compute.concurrent_stages().zip(member)
+        let Some((engine, Member { pipeline, exchange, held_stage, needs_pause, .. })) =
+            compute.concurrent_stages().zip(member)
         else {
             return;
         };

@@ -196,8 +196,11 @@ impl Compiler<'_> {
             Task::Sink(view) => {
                 let layout = IndexLayout::of(self.catalog, Source::View(view));
                 let placement = self.catalog.placement(Source::View(view));
-                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)).as_deref(), layout, placement);
-                let sink = self.add(node_of(self.catalog, Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
+                let (types, key) = (self.types(inputs[0]), self.key(Source::View(view)));
+                let bag = |layout| Role::Bag(Bag::new(types, key.as_deref(), layout, placement));
+                let (sender, bag) = (self.is_shared.then(|| Claimed::new(bag(layout.clone()))), bag(layout));
+                let sink = self.add(node_of(self.catalog, Source::View(view)), bag, deeper, inputs, &[]);
+                self.circuit.vertices[sink].sender = sender;
                 self.circuit.vertices[sink].view = Some(view);
                 self.circuit.vertices[sink].history = self.catalog.views[&view].index.is_none().then_some(view);
                 self.circuit.sinks.insert(view, sink);
@@ -263,9 +266,17 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
         }
     }
 
-    /// As [`Vertex::sender`]. These are the operators whose halves share nothing, and that kernels feed or are fed by.
+    /// As [`Vertex::sender`]. A join's halves share its hot keys, and those of a star the rows that it holds.
     fn sender(&mut self, id: NodeId, node: &Node, known: &[Input]) -> Option<Role> {
-        let sends_apart = matches!(node.task, Task::Totals(_) | Task::Facts(_) | Task::Dimension(_) | Task::Kernel(_));
+        let sends_apart = matches!(
+            node.task,
+            Task::Totals(_)
+                | Task::Facts(_)
+                | Task::Dimension(_)
+                | Task::Kernel(_)
+                | Task::Shortlist(_)
+                | Task::Op(Op::TopN(_) | Op::Window(_))
+        );
         if !self.is_shared || !sends_apart || std::env::var("TRIAL_NO_SENDERS").is_ok() {
             return None;
         }

@@ -54,11 +54,12 @@ impl<T> Board<T> {
         self.waiting.insert((urgency, self.serial), (need, task));
     }
 
-    /// Takes the most urgent task that can run, or with `dice` any that can. Its need is claimed until it is [released](Self::release).
-    pub fn take(&mut self, dice: Option<&mut SmallRng>) -> Option<(Need, T)> {
+    /// Takes the most urgent task that can run, or with `dice` any that can. If there is a `rival`, it must be of an older epoch.
+    /// Its need is claimed until it is [released](Self::release).
+    pub fn take(&mut self, rival: Option<Urgency>, dice: Option<&mut SmallRng>) -> Option<(Urgency, Need, T)> {
         self.serial += 1;
         let (lanes, search) = (&mut self.lanes, self.serial);
-        let is_free = |need: &Need| match need {
+        let mut is_free = |need: &Need| match need {
             Need::Nothing => true,
             Need::Part(lane, claims) => {
                 let Claims { is_whole, taken, wanted_in, .. } = &lanes[*lane];
@@ -69,17 +70,15 @@ impl<T> Board<T> {
                 lanes[*lane].tasks == 0
             }
         };
-        let mut free = self.waiting.iter().filter({
-            let mut is_free = is_free;
-            move |(_, (need, _))| is_free(need)
-        });
+        let older = self.waiting.iter().take_while(|((it, _), _)| rival.is_none_or(|rival| it.epoch < rival.epoch));
+        let mut free = older.filter(|(_, (need, _))| is_free(need));
         let (&key, _) = match dice {
             Some(dice) => free.choose(dice),
             None => free.next(),
         }?;
         let (need, task) = self.waiting.remove(&key)?;
         self.mark(&need, true);
-        Some((need, task))
+        Some((key.0, need, task))
     }
 
     pub fn release(&mut self, need: &Need) {
@@ -120,7 +119,8 @@ mod tests {
         needs.into_iter().chain([Need::Part(1, vec![2])]).zip(0..).for_each(|(need, n)| board.add(urgency(n), need, n));
         let mut rounds = Vec::new();
         while !board.is_empty() {
-            let (needs, tasks): (Vec<_>, Vec<_>) = std::iter::from_fn(|| board.take(None)).unzip();
+            let (needs, tasks): (Vec<_>, Vec<_>) =
+                std::iter::from_fn(|| board.take(None, None)).map(|(_, need, task)| (need, task)).unzip();
             needs.iter().for_each(|need| board.release(need));
             rounds.push(tasks);
         }

@@ -1,5 +1,8 @@
 //! An engine's threads. Each takes the most urgent task on the [`board`] that can run, whatever its lane, stage or epoch.
 //!
+//! A long task can't be interrupted, and all other workers may be waiting for a short stage of an older epoch. So the pool has a few
+//! spare threads, which take such stages while the others are busy with later epochs. The system then shares the cores among them.
+//!
 //! With one thread there is no pool, and whoever waits for a task runs it. Tests can have it so with any number of lanes, and draw
 //! the order of the tasks from a seed.
 
@@ -24,6 +27,9 @@ const STACK_BYTES: usize = 64 << 20;
 /// Calls of operators are handed out in tasks of about this many nanoseconds. Taking one costs a few microseconds.
 const MORSEL_NANOS: u64 = 1_000_000;
 
+/// There is a spare thread for so many others.
+const THREADS_PER_SPARE: usize = 4;
+
 /// It is given its thread's probe and its need, and returns the tasks that follow from it. It must not panic.
 type Work = Box<dyn FnOnce(&Arc<Probe>, &Need) -> Vec<Task> + Send>;
 
@@ -35,7 +41,9 @@ pub struct Task {
 
 pub struct Crew {
     pool: Option<ThreadPool>,
-    /// One for each thread.
+    /// Without the spare ones.
+    pub threads: usize,
+    /// One for each thread, spare or not.
     pub probes: Vec<Arc<Probe>>,
     shift: Mutex<Shift>,
     is_idle: Condvar,
@@ -43,12 +51,15 @@ pub struct Crew {
 
 struct Shift {
     board: Board<Work>,
-    running: usize,
+    /// In order.
+    running: Vec<Urgency>,
     is_paused: bool,
     dice: Option<SmallRng>,
     times: ThreadTimes,
-    /// Since when a task has been running, or when that was last added to the times.
-    busy_since: Option<Instant>,
+    /// What the spare threads have taken from the others. That is no sign of a slow processor.
+    overlap: Duration,
+    /// Up to when those two count the running tasks.
+    counted: Instant,
 }
 
 /// No task runs until this is dropped.
@@ -56,12 +67,21 @@ pub struct Pause<'a>(&'a Arc<Crew>);
 
 impl Crew {
     pub fn new(threads: usize, lanes: usize) -> Self {
-        let pool = ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).thread_name(|_| "crew".into());
-        let (board, times) = (Board::new(lanes), ThreadTimes::default());
+        let all = if threads > 1 || std::env::var("TRIAL_POOL1").is_ok() {
+            threads + threads.div_ceil(THREADS_PER_SPARE)
+        } else {
+            1
+        };
+        let all = if threads > 1 && std::env::var("TRIAL_NO_SPARES").is_ok() { threads } else { all };
+        let pool = ThreadPoolBuilder::new().num_threads(all).stack_size(STACK_BYTES).thread_name(|_| "crew".into());
+        let (running, is_paused, dice, times, overlap) = Default::default();
+        let shift =
+            Shift { board: Board::new(lanes), running, is_paused, dice, times, overlap, counted: Instant::now() };
         Self {
-            pool: (threads > 1).then(|| pool.build().expect("threads can be started")),
-            probes: (0..threads).map(|_| Arc::default()).collect(),
-            shift: Shift { board, running: 0, is_paused: false, dice: None, times, busy_since: None }.into(),
+            pool: (all > 1).then(|| pool.build().expect("threads can be started")),
+            threads,
+            probes: (0..all).map(|_| Arc::default()).collect(),
+            shift: shift.into(),
             is_idle: Condvar::new(),
         }
     }
@@ -114,30 +134,31 @@ impl Crew {
     /// Waits until no task is left.
     pub fn finish(&self) {
         while !self.has_pool() && self.run_one() {}
-        self.is_idle.wait_while(&mut self.shift.lock(), |shift| shift.running > 0 || !shift.board.is_empty());
+        self.is_idle.wait_while(&mut self.shift.lock(), |shift| !shift.running.is_empty() || !shift.board.is_empty());
     }
 
     /// Waits for the running tasks.
     pub fn pause(self: &Arc<Self>) -> Pause<'_> {
         let mut shift = self.shift.lock();
         shift.is_paused = true;
-        self.is_idle.wait_while(&mut shift, |shift| shift.running > 0);
+        self.is_idle.wait_while(&mut shift, |shift| !shift.running.is_empty());
         Pause(self)
     }
 
     pub fn take_times(&self) -> ThreadTimes {
         let mut shift = self.shift.lock();
-        shift.note_busy_time();
-        std::mem::take(&mut shift.times)
+        shift.count_time(self.threads);
+        let times = std::mem::take(&mut shift.times);
+        ThreadTimes { wall: times.wall.saturating_sub(std::mem::take(&mut shift.overlap)), ..times }
     }
 
     /// Without a pool: runs a task on this thread, if there is any.
     pub fn run_one(&self) -> bool {
         let taken = {
             let Shift { board, dice, .. } = &mut *self.shift.lock();
-            board.take(dice.as_mut())
+            board.take(None, dice.as_mut())
         };
-        let Some((need, work)) = taken else { return false };
+        let Some((_, need, work)) = taken else { return false };
         let (followers, mut shift) = (work(&self.probes[0], &need), self.shift.lock());
         shift.board.release(&need);
         shift.add(followers);
@@ -145,20 +166,24 @@ impl Crew {
     }
 
     /// A task for each thread of the pool that has none, as far as there are any.
-    fn take_due(&self, shift: &mut Shift) -> Vec<(Need, Work)> {
-        let free = if shift.is_paused || !self.has_pool() { 0 } else { self.probes.len() - shift.running };
-        let due = Vec::from_iter(std::iter::from_fn(|| shift.board.take(None)).take(free));
-        shift.running += due.len();
-        if shift.busy_since.is_some() != (shift.running > 0) {
-            shift.note_busy_time();
+    fn take_due(&self, shift: &mut Shift) -> Vec<(Urgency, Need, Work)> {
+        shift.count_time(self.threads);
+        let mut due = Vec::new();
+        while self.has_pool()
+            && !shift.is_paused
+            && shift.running.len() < self.probes.len()
+            && let Some(task) = shift.board.take(shift.running.get(self.threads - 1).copied(), None)
+        {
+            shift.running.insert(shift.running.partition_point(|it| *it < task.0), task.0);
+            due.push(task);
         }
-        if shift.running == 0 {
+        if shift.running.is_empty() {
             self.is_idle.notify_all();
         }
         due
     }
 
-    fn hand_out(self: &Arc<Self>, due: impl IntoIterator<Item = (Need, Work)>) {
+    fn hand_out(self: &Arc<Self>, due: impl IntoIterator<Item = (Urgency, Need, Work)>) {
         for task in due {
             let crew = Arc::clone(self);
             self.pool.as_ref().expect("only a pool is handed tasks").spawn(move || crew.work_on(task));
@@ -166,16 +191,18 @@ impl Crew {
     }
 
     /// Runs a task on this thread of the pool, and then whatever is due.
-    fn work_on(self: &Arc<Self>, first: (Need, Work)) {
+    fn work_on(self: &Arc<Self>, first: (Urgency, Need, Work)) {
         let probe = &self.probes[rayon::current_thread_index().expect("this is a thread of the pool")];
         let (mut next, mut since) = (Some(first), (Instant::now(), thread_cpu_time()));
-        while let Some((need, work)) = next {
+        while let Some((urgency, need, work)) = next {
             let followers = work(probe, &need);
             let (wall, cpu) = std::mem::replace(&mut since, (Instant::now(), thread_cpu_time()));
             let mut shift = self.shift.lock();
             shift.times.wall += (since.0 - wall).saturating_sub(Duration::from_nanos(probe.take_waited_nanos()));
             shift.times.cpu += since.1 - cpu;
-            shift.running -= 1;
+            shift.count_time(self.threads);
+            let position = shift.running.partition_point(|it| *it < urgency);
+            shift.running.remove(position);
             shift.board.release(&need);
             shift.add(followers);
             let mut due = self.take_due(&mut shift).into_iter();
@@ -197,10 +224,12 @@ impl Shift {
         }
     }
 
-    fn note_busy_time(&mut self) {
+    /// To be called before the running tasks change.
+    fn count_time(&mut self, threads: usize) {
         let now = Instant::now();
-        let since = std::mem::replace(&mut self.busy_since, (self.running > 0).then_some(now));
-        self.times.busy += since.map_or(Duration::ZERO, |since| now - since);
+        let passed = now - std::mem::replace(&mut self.counted, now);
+        self.times.busy += passed * u32::from(!self.running.is_empty());
+        self.overlap += passed * self.running.len().saturating_sub(threads) as u32;
     }
 }
 

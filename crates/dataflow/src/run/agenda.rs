@@ -143,7 +143,7 @@ impl Flight {
     }
 
     fn readings(&self, circuit: &Circuit, readings: Vec<Reading>) -> Vec<Call> {
-        let feeds_gates = !self.has_earlier_steps && !self.feeding.is_empty();
+        let feeds_gates = !self.has_earlier_steps && !self.feeding.is_empty() && !circuit.gates.is_empty();
         let mut calls = Vec::from_iter(feeds_gates.then_some(Call { vertex: 0, duty: Duty::FeedGates }));
         for reading in readings {
             // A table may be dropped in the very epoch that has input for it.
