@@ -63,6 +63,7 @@ impl RunningStage {
         self.tasks.fetch_add(1, SeqCst);
         let this = Arc::clone(self);
         let work = move |probe: &Arc<Probe>, need: &Need| {
+            crate::crew::LABEL.set((this.epoch.0, this.stage as i64, nanos));
             let has_halted = this.stages.has_halted.load(SeqCst);
             let followers = this.catching(|| if has_halted { Ok(Vec::new()) } else { work(&this, probe, need) });
             if this.tasks.fetch_sub(1, SeqCst) == 1 {
