@@ -46,7 +46,7 @@ impl Circuit {
     pub fn claim_readers(&self, vertex: usize, claims: &mut Vec<u32>) {
         claims.extend_from_slice(self.vertices[vertex].reach.get_or_init(|| {
             let (mut unvisited, mut reach) = (vec![vertex], BTreeSet::new());
-            let is_kernel = self.vertices[vertex].kind == Kind::Kernel;
+            let is_kernel = self.vertices[vertex].kind == Kind::Kernel && std::env::var("TRIAL_NO_HANDING").is_err();
             while let Some(vertex) = unvisited.pop() {
                 let readers = self.vertices[vertex].outputs.iter().flat_map(|output| &output.readers);
                 let readers = readers.map(|reader| reader.vertex).filter(|reader| !is_kernel || !self.is_join(*reader));

@@ -99,7 +99,8 @@ impl Crew {
     /// How long a task should be. `None` if nothing is gained by dividing a lane's work.
     pub fn morsel_nanos(&self) -> Option<u64> {
         if self.has_pool() {
-            return Some(MORSEL_NANOS);
+            static N: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_MORSEL").map_or(MORSEL_NANOS, |it| it.parse().unwrap()));
+            return Some(*N).filter(|it| *it > 0);
         }
         // Lengths are measured, so only these two give the same tasks in every run.
         self.shift.lock().dice.as_mut().map(|dice| if dice.random_bool(0.8) { 0 } else { u64::MAX })
@@ -184,6 +185,7 @@ impl Crew {
             shift.running.insert(shift.running.partition_point(|it| *it < task.0), task.0);
             due.push(task);
         }
+        trial_line(format_args!("S {} {} {} {}", micros(Instant::now()), shift.running.len().min(self.threads), u8::from(!shift.board.is_empty()), u8::from(shift.is_paused)));
         if shift.running.is_empty() {
             self.is_idle.notify_all();
         }
@@ -210,6 +212,7 @@ impl Crew {
             shift.count_time(self.threads);
             let position = shift.running.partition_point(|it| *it < urgency);
             shift.running.remove(position);
+            trial(wall, since.0, since.1 - cpu, &need);
             shift.board.release(&need);
             shift.add(followers);
             let mut due = self.take_due(&mut shift).into_iter();
@@ -245,4 +248,18 @@ impl Drop for Pause<'_> {
         self.0.shift.lock().is_paused = false;
         self.0.add([]);
     }
+}
+
+thread_local! { pub static LABEL: std::cell::Cell<(u64, i64, u64)> = const { std::cell::Cell::new((0, -1, 0)) }; }
+static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+static FILE: std::sync::LazyLock<Option<Mutex<std::io::BufWriter<std::fs::File>>>> = std::sync::LazyLock::new(|| {
+    let path = format!("{}.{}", std::env::var("TRIAL_TRACE").ok()?, std::process::id());
+    Some(std::io::BufWriter::with_capacity(1 << 16, std::fs::File::create(path).unwrap()).into())
+});
+fn micros(at: Instant) -> u128 { at.saturating_duration_since(*START).as_micros() }
+fn trial_line(line: std::fmt::Arguments) { use std::io::Write; if let Some(file) = &*FILE { _ = writeln!(file.lock(), "{line}"); } }
+fn trial(from: Instant, to: Instant, cpu: Duration, need: &Need) {
+    let (epoch, stage, nanos) = LABEL.replace((0, -1, 0));
+    let (kind, lane) = match need { Need::Nothing => ("sort", 0), Need::Part(lane, claims) if claims.is_empty() => ("open", *lane), Need::Part(lane, _) => ("morsel", *lane), Need::Lane(lane) => ("lane", *lane) };
+    trial_line(format_args!("T {} {} {} {epoch} {stage} {kind} {lane} {}", micros(from), micros(to), cpu.as_micros(), nanos / 1000));
 }

@@ -52,6 +52,7 @@ struct OpenLane {
     can_help: bool,
 }
 
+static NO_HELP: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("TRIAL_NO_HELP").is_ok());
 type Followers = Result<Vec<Task>, Halt>;
 
 fn malformed(error: Malformed) -> Halt {
@@ -76,6 +77,7 @@ impl RunningStage {
         self.tasks.fetch_add(1, SeqCst);
         let this = Arc::clone(self);
         let work = move |probe: &Arc<Probe>, need: &Need| {
+            crate::crew::LABEL.set((this.epoch.0, this.stage as i64, nanos));
             let has_halted = this.stages.has_halted.load(SeqCst);
             let followers = this.catching(|| if has_halted { Ok(Vec::new()) } else { work(&this, probe, need) });
             if this.tasks.fetch_sub(1, SeqCst) == 1 {
@@ -149,7 +151,7 @@ impl RunningStage {
         let is_swapping = self.stages.settings.lock().is_swapping;
         let morsel_nanos = self.stages.crew.morsel_nanos().filter(|_| !is_swapping());
         let Agenda { morsels, closes_alone } = lane.open_stage(self.epoch, self.stage, input, morsel_nanos)?;
-        let can_help = morsel_nanos.is_some() && lane.can_help(self.epoch);
+        let can_help = morsel_nanos.is_some() && !*NO_HELP && lane.can_help(self.epoch);
         self.opened.lock()[index] = Some(OpenLane { closes_alone, can_help });
         Ok(self.after_morsel(index, morsels))
     }
