@@ -13,4 +13,5 @@ else
   l=$(( n == 1 ? 3 : 0 )); b c 1 24 $l; b c 4 6 $l; b o 1 24 $l; b o 4 6 $l
   case $n in 1) ;; 2) b c 24 1 0; b o 24 1 0;; 3) b t 1 16 0; b o 1 24 0 TRIAL_NO_HELP=1; b o 1 24 0 TRIAL_NO_HANDING=1;; esac
 fi
+[ $n = 2 ] && timeout 40 target/release/freshet bench --spawn --rate 20 --duration 6s --subscribers 10 --verify-views 0 --workers 1 --threads 8 2>&1 | grep -B1 "overall"
 exit 0
