@@ -14,4 +14,8 @@ else
   case $n in 1) ;; 2) b c 24 1 0; b o 24 1 0;; 3) b t 1 16 0; b o 1 24 0 TRIAL_NO_HELP=1; b o 1 24 0 TRIAL_NO_HANDING=1;; esac
 fi
 [ $n = 2 ] && timeout 40 target/release/freshet bench --spawn --rate 20 --duration 6s --subscribers 10 --verify-views 0 --workers 1 --threads 8 2>&1 | grep -B1 "overall"
+if [ $n$me = 2candidate ]; then
+  workloads/courier/generate --forever --seed 521 --views-seed 522 --events 9600000 --rate 160000 --processes 16 --out /tmp/f >/dev/null
+  timeout 120 target/release/freshet bench --spawn --workload /tmp/f --rate 160000 --workers 4 --threads 6 --gateways 2 --subscribers 3200 --grace 15s --oracle workloads/oracle --verify-views 6 2>&1 | grep -E "^load|overall|^  workers|^an event|^answers|rror" | cut -c1-130
+fi
 exit 0
