@@ -202,7 +202,7 @@ impl Leader {
     ///
     /// What a row costs is known only once it has been computed, and the workers may get slower at any time. If producers
     /// were answered at once, they would fill the whole backlog that was sized by the past. This way, those who wait for
-    /// their answers keep two epochs in flight, which is enough to keep the workers busy.
+    /// their answers keep only as many epochs in flight as keep the workers busy, which is mostly two.
     pub(super) fn acknowledge(&mut self, now: Instant) {
         // The backlog of a team that is catching up after a failure says nothing of its pace.
         let is_recovering =

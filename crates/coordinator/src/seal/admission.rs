@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::gateway::Batch;
 use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Name, TableId};
@@ -39,9 +40,9 @@ const SECONDS_MIN: f64 = 0.1;
 const MEMORY: f64 = 0.6;
 /// An epoch is full with this share of the window. While one waits at a barrier, the workers have others to work on.
 const EPOCH_SHARE: f64 = 0.25;
-/// But an epoch may hold this many times the work that fits between two, or a long interval would idle the workers.
+/// But an epoch may hold this many times the rows that the workers lately did between two, or a long interval would idle the workers.
 const EPOCH_INTERVALS: f64 = 1.25;
-/// And never more seconds of work than this, whatever the interval.
+/// And never those of more seconds than this, whatever the interval.
 const EPOCH_SECONDS_MAX: f64 = 2.5;
 /// When memory limits the unsaved rows, a checkpoint is ordered at this share of the limit. The rest is for the rows that
 /// come while it is written. An epoch holds no more than this either.
@@ -282,7 +283,7 @@ impl Admission {
         let proven = self.row_cost.as_ref().map_or(f64::INFINITY, RowCost::rows_per_second);
         self.window = rate.max(proven.clamp(MEMBER_ROWS_MIN * members, self.floor * members));
         self.table_share_min = MEMBER_ROWS_MIN * members / self.window;
-        self.flood_rows = self.epoch_rows().min(MEMBER_ROWS_PRESUMED * members);
+        self.flood_rows = self.epoch_rows().min(MEMBER_ROWS_PRESUMED * members) * self.overlapping_epochs();
     }
 
     /// Adds the epochs up to `computed` to [`Admission::table_rows`].
@@ -336,18 +337,34 @@ impl Admission {
         self.backlog().next().map_or(Duration::ZERO, |admitted| now - admitted.sealed)
     }
 
+    /// The share of the time in which the busiest worker has lately worked.
+    fn busy(&self) -> f64 {
+        let Effort { seconds, elapsed, .. } = self.earlier;
+        (seconds.max(SECONDS_MIN) / elapsed.max(LULL.as_secs_f64())).min(1.0)
+    }
+
+    /// Workers that wait much have a window far beyond their rate. Epochs of that size would be too few to overlap.
     fn epoch_rows(&self) -> f64 {
-        self.window * (self.interval.as_secs_f64() * EPOCH_INTERVALS).clamp(EPOCH_SHARE, EPOCH_SECONDS_MAX)
+        let seconds = (self.interval.as_secs_f64() * EPOCH_INTERVALS).min(EPOCH_SECONDS_MAX);
+        self.window * (seconds * self.busy()).max(EPOCH_SHARE)
     }
 
     /// If even the busiest worker works only for a share of the time, epochs wait for the rest of it: for reads, barriers
-    /// and each stage's slowest worker. More of them must then be in flight, but never more than the workers have been
-    /// seen to finish within [`BACKLOG_AGE_MAX`].
+    /// and each stage's slowest worker. So many times as much must then be in flight.
+    fn waiting_factor(&self) -> f64 {
+        self.busy().powi(-2)
+    }
+
+    /// How many epochs should be ahead of the newest, for the workers always to have something to do.
+    fn overlapping_epochs(&self) -> f64 {
+        let in_flight = self.latency.div_duration_f64(self.interval.max(Duration::from_secs_f64(SECONDS_MIN)));
+        self.waiting_factor().min(in_flight).clamp(1.0, (BEGUN_EPOCHS_MAX - 1) as f64)
+    }
+
+    /// Those that wait on the way are never more than the workers have been seen to finish within [`BACKLOG_AGE_MAX`].
     fn backlog_rows_max(&self) -> f64 {
-        let Effort { rows, seconds, elapsed } = self.earlier;
-        let elapsed = elapsed.max(LULL.as_secs_f64());
-        let in_flight =
-            rows / elapsed * (elapsed / seconds.max(SECONDS_MIN)).powi(2).min(BACKLOG_AGE_MAX.as_secs_f64());
+        let rate = self.earlier.rows / self.earlier.elapsed.max(LULL.as_secs_f64());
+        let in_flight = rate * self.waiting_factor().min(BACKLOG_AGE_MAX.as_secs_f64());
         self.window.max(2.0 * self.epoch_rows()).max(in_flight)
     }
 
@@ -555,6 +572,16 @@ mod tests {
     fn epochs_that_wait_on_the_way_may_be_more_but_hold_no_more_than_three_seconds() {
         let seconds = |busy| admission_after(&steady(100_000, 0.1, 1.5), busy).backlog_rows_max() / 1e6;
         assert!((0.9..1.1).contains(&seconds(1.0)) && (2.5..3.0).contains(&seconds(0.6)) && seconds(0.4) < 3.3);
+    }
+
+    #[test]
+    fn workers_that_wait_much_get_more_epochs_in_flight_and_not_larger_ones() {
+        let with_long_epochs = |busy| {
+            let mut admission = admission_after(&steady(500_000, 0.5, 2.5), busy);
+            admission.interval = Duration::from_millis(500);
+            [admission.backlog_rows_max() / admission.epoch_rows(), admission.overlapping_epochs()].map(f64::round)
+        };
+        assert_eq!([1.0, 0.5].map(with_long_epochs), [[2.0, 1.0], [5.0, 4.0]]);
     }
 
     #[test]

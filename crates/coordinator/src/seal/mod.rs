@@ -332,7 +332,9 @@ impl Sealer {
         let interval = match (wanted, open) {
             _ if self.is_paused => Duration::MAX,
             _ if is_full => self.epoch_interval,
-            (true, ..OPEN_EPOCHS_BUSY) => admission.interval.max(self.epoch_interval),
+            (true, ..OPEN_EPOCHS_BUSY) => {
+                self.rounds.useful_interval(self.last, self.epoch_interval, admission.interval)
+            }
             (false, ..OPEN_EPOCHS_BUSY) => IDLE_INTERVAL.max(self.epoch_interval),
             _ => GATHER_MAX.max(self.epoch_interval),
         };

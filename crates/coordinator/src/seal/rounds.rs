@@ -14,6 +14,8 @@ const ROWS_SHARE: f64 = 0.9;
 const TIME_SHARE: f64 = 0.75;
 /// Smaller rounds are left to [`super::haste`].
 const ROWS_MIN: u64 = 2000;
+/// A lengthened interval is over once no batch has come for one part in so many of it.
+const SILENCE_PARTS: u32 = 3;
 /// After so many early epochs, one takes its whole interval, which shows whether that would bring more rows by now.
 const EARLY_EPOCHS_MAX: u32 = 15;
 
@@ -34,6 +36,12 @@ impl Rounds {
             && self.last_offer.is_some_and(|offered| offered < began + interval.mul_f64(TIME_SHARE))
     }
 
+    /// The interval to keep. Waiting for longer than the `shortest` pays only while batches keep coming.
+    pub fn useful_interval(&self, began: Instant, shortest: Duration, interval: Duration) -> Duration {
+        let arriving = self.last_offer.map_or(Duration::ZERO, |offered| offered.saturating_duration_since(began));
+        (arriving + shortest.max(interval / SILENCE_PARTS)).min(interval).max(shortest)
+    }
+
     pub fn sealed(&mut self, rows: u64, is_early: bool) {
         (self.whole_rows, self.early_epochs) =
             if is_early { (self.whole_rows, self.early_epochs.saturating_add(1)) } else { (rows, 0) };
@@ -44,21 +52,36 @@ impl Rounds {
 mod tests {
     use super::*;
 
+    const SHORTEST: Duration = Duration::from_millis(100);
+
     /// The epochs of ten seconds. `offer` gives a millisecond's rows, from the milliseconds in all and since the last epoch.
     fn epochs(offer: impl Fn(u64, u128) -> u64) -> u32 {
-        let (start, interval) = (Instant::now(), Duration::from_millis(100));
+        epochs_at(SHORTEST, offer)
+    }
+
+    fn epochs_at(paced: Duration, offer: impl Fn(u64, u128) -> u64) -> u32 {
+        let start = Instant::now();
         let (mut rounds, mut began, mut rows, mut epochs) = (Rounds::default(), start, 0, 0);
         for millis in 1..=10_000 {
             let now = start + Duration::from_millis(millis);
             let offered = offer(millis, (now - began).as_millis());
             rows += offered;
             rounds.last_offer = (offered > 0).then_some(now).or(rounds.last_offer);
+            let interval = rounds.useful_interval(began, SHORTEST, paced);
             if now - began >= interval || rounds.is_complete(began, interval, rows) {
                 rounds.sealed(std::mem::take(&mut rows), now - began < interval);
                 (began, epochs) = (now, epochs + 1);
             }
         }
         epochs
+    }
+
+    #[test]
+    fn a_lengthened_interval_slows_no_producer_that_waits_and_holds_for_all_others() {
+        let long = 5 * SHORTEST;
+        assert!(epochs_at(long, |_, open| if open == 90 { 10_000 } else { 0 }) > 95);
+        assert!(epochs_at(long, |_, open| if open == 10 { 100 } else { 0 }) > 50);
+        assert_eq!(epochs_at(long, |millis, _| if millis % 50 == 0 { 1000 } else { 0 }), 20);
     }
 
     #[test]
