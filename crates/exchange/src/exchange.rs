@@ -133,11 +133,22 @@ impl Exchange {
         }
     }
 
-    /// Takes this worker's input for one stage of an epoch. `None` until all of it has arrived, and earlier epochs have
-    /// been taken.
+    pub fn members(&self) -> usize {
+        self.route.members()
+    }
+
+    /// Whether all of this worker's input for one stage of an epoch is here, and earlier epochs have been taken.
+    pub fn has_arrived(&self, epoch: Epoch, stage: Stage) -> bool {
+        self.stages.get(&stage).is_some_and(|open| open.due() == Some(epoch) && open.shuffles[&epoch].has_own_input())
+    }
+
+    /// Takes that input, if it [has arrived](Exchange::has_arrived).
     pub fn take(&mut self, epoch: Epoch, stage: Stage) -> Option<Arrivals> {
-        let open = self.stages.get_mut(&stage).filter(|open| open.due() == Some(epoch))?;
-        let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_own_input())?;
+        if !self.has_arrived(epoch, stage) {
+            return None;
+        }
+        let open = self.stages.get_mut(&stage)?;
+        let shuffle = open.shuffles.get_mut(&epoch)?;
         let arrivals = shuffle.take();
         if shuffle.is_over() {
             open.shuffles.remove(&epoch);

@@ -25,6 +25,7 @@ mod node;
 mod orders;
 mod peers;
 mod pipeline;
+mod precedence;
 mod questions;
 mod rates;
 mod seats;

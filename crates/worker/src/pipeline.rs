@@ -1,6 +1,6 @@
 //! The open epochs of one generation, and which stage of which may run next.
 //!
-//! - Each stage sees the epochs in order, and the oldest epoch that can run goes first.
+//! - Each stage sees the epochs in order, and [`Precedence`] chooses among those that can run.
 //! - An epoch that changes the dataflow, or feeds a build from state, begins only when all before it have finished.
 //! - An epoch's steps run one after another. Later epochs follow it through the stages that it has [cleared](Cleared).
 //! - Between two steps the members vote. If any wants a checkpoint, all pause until that is in the log.
@@ -15,9 +15,11 @@ use freshet_protocol::kept::{KeptId, Restore};
 use freshet_protocol::step::{Cleared, Part, Remaining, Step};
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Stage, Timestamp};
+use tokio::time::Instant;
 
 use crate::barriers::{Barrier, LaterBarriers};
 use crate::loader::Parcel;
+use crate::precedence::Precedence;
 
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
 const FETCHED_EPOCHS_MAX: usize = 12;
@@ -47,7 +49,7 @@ enum Phase {
     Unfetched,
     Fetching,
     Fetched(Fetched),
-    Running(Stage),
+    Running(Stage, Instant),
     /// For the other members' payloads to this stage.
     Waiting(Stage, Barrier),
     /// This step has finished, and this member has yet to vote.
@@ -96,6 +98,7 @@ pub struct Pipeline {
     /// an epoch in which a stopped view spins must not keep the earlier ones from finishing.
     last_onset: Epoch,
     later_barriers: LaterBarriers,
+    precedence: Precedence,
     /// As [`freshet_protocol::control::Vitals::advances`].
     pub advances: u64,
 }
@@ -117,6 +120,7 @@ impl Pipeline {
             is_frugal,
             last_onset,
             later_barriers: LaterBarriers::default(),
+            precedence: Precedence::default(),
             advances: 0,
         }
     }
@@ -135,9 +139,14 @@ impl Pipeline {
     }
 
     /// A stage of this epoch has ended. Of the later rounds, only the engine can tell whether they lead anywhere.
-    fn note_stage(&mut self, epoch: Epoch) {
-        let Part { step, work } = &self.epoch(epoch).part;
-        self.advances += u64::from(step.round == 0 && !work.quiet);
+    fn note_stage(&mut self, epoch: Epoch) -> Stage {
+        let Open { part: Part { step, work }, phase, .. } = self.epoch(epoch);
+        let Phase::Running(stage, began) = *phase else { unreachable!("a stage has run") };
+        if step.round == 0 && !work.quiet {
+            self.advances += 1;
+            self.precedence.note(stage, began.elapsed());
+        }
+        stage
     }
 
     /// The step at which the members have paused.
@@ -229,35 +238,44 @@ impl Pipeline {
         self.open[0].enter(Phase::Voting(step, barrier));
     }
 
+    /// The stage that the open epoch at this place could run now.
+    fn runnable_stage(&self, place: usize, exchange: &Exchange) -> Option<Stage> {
+        let stage = match self.open[place].phase {
+            Phase::Fetched(_) if place == 0 || !self.open[place].alone => Stage(0),
+            Phase::Waiting(stage, barrier) if exchange.has_arrived(barrier.epoch, barrier.stage) => stage,
+            _ => return None,
+        };
+        self.open.range(..place).all(|earlier| earlier.has_passed(stage)).then_some(stage)
+    }
+
+    fn count_votes(&mut self, exchange: &mut Exchange) {
+        if let Some(oldest) = self.open.front_mut()
+            && let Phase::Voting(step, barrier) = oldest.phase
+            && let Some(votes) = exchange.take(barrier.epoch, barrier.stage)
+        {
+            oldest.enter(if votes.bytes() > 0 { Phase::Paused(step) } else { Phase::Unfetched });
+        }
+    }
+
     /// While memory is short, nothing runs beside an epoch's later steps, which were made to save it.
     pub fn next(&mut self, exchange: &mut Exchange, is_short_of_memory: bool) -> Option<Runnable> {
-        let runs_alone = is_short_of_memory && self.open.front().is_some_and(|oldest| oldest.has_stepped);
-        for i in 0..self.open.len().min(if runs_alone { 1 } else { BEGUN_EPOCHS_MAX }) {
-            let in_turn = |stage| self.open.range(..i).all(|earlier| earlier.has_passed(stage));
-            let (epoch, alone) = (self.open[i].part.step.epoch, self.open[i].alone);
-            match self.open[i].phase {
-                Phase::Fetched(_) if in_turn(Stage(0)) && (i == 0 || !alone) => {
-                    let open = &mut self.open[i];
-                    let Phase::Fetched(fetched) = open.enter(Phase::Running(Stage(0))) else {
-                        unreachable!("just matched")
-                    };
-                    return Some(Runnable::Begin(Box::new(open.part.clone()), fetched));
-                }
-                Phase::Waiting(stage, barrier) if in_turn(stage) => {
-                    if let Some(payloads) = exchange.take(barrier.epoch, barrier.stage) {
-                        self.open[i].enter(Phase::Running(stage));
-                        return Some(Runnable::Resume(epoch, stage, payloads));
-                    }
-                }
-                Phase::Voting(step, barrier) => {
-                    if let Some(votes) = exchange.take(barrier.epoch, barrier.stage) {
-                        self.open[i].enter(if votes.bytes() > 0 { Phase::Paused(step) } else { Phase::Unfetched });
-                    }
-                }
-                _ => {}
-            }
+        self.count_votes(exchange);
+        let runs_alone = is_short_of_memory && self.open.front()?.has_stepped;
+        let places = 0..self.open.len().min(if runs_alone { 1 } else { BEGUN_EPOCHS_MAX });
+        let mut runnable = places.filter_map(|place| Some((place, self.runnable_stage(place, exchange)?)));
+        // Passing the oldest epoch takes memory, and is of use only to other members.
+        let is_in_order = is_short_of_memory || exchange.members() == 1;
+        let place = if is_in_order { runnable.next()?.0 } else { self.precedence.first(runnable)? };
+        let open = &mut self.open[place];
+        if let Phase::Waiting(stage, barrier) = open.phase {
+            let arrivals = exchange.take(barrier.epoch, barrier.stage).expect("they have arrived");
+            open.enter(Phase::Running(stage, Instant::now()));
+            return Some(Runnable::Resume(open.part.step.epoch, stage, arrivals));
         }
-        None
+        let Phase::Fetched(fetched) = open.enter(Phase::Running(Stage(0), Instant::now())) else {
+            unreachable!("it could run")
+        };
+        Some(Runnable::Begin(Box::new(open.part.clone()), fetched))
     }
 
     /// Sends what the stage before this one has made.
@@ -269,11 +287,11 @@ impl Pipeline {
         remaining: Remaining,
         exchange: &mut Exchange,
     ) {
-        self.note_stage(epoch);
+        let ended = self.note_stage(epoch);
         let barrier = if self.epoch(epoch).has_stepped { self.later_barriers.next() } else { Barrier { epoch, stage } };
         exchange.send(barrier.epoch, barrier.stage, payloads);
         let open = self.epoch(epoch);
-        let Phase::Running(ended) = open.enter(Phase::Waiting(stage, barrier)) else { unreachable!("a stage has run") };
+        open.enter(Phase::Waiting(stage, barrier));
         open.cleared.note(open.part.step, ended, remaining);
     }
 
