@@ -1120,3 +1120,8 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5190](5190-where-the-time-goes-on-300-cores.md) Where the time goes on 300 cores
 - [5342](5342-ids-are-producer-sequences-and-migrations-are-transactions.md) Ids are producers' sequences, and migrations are transactions
 - [5343](5343-runs-of-row-writes-are-bound-but-not-planned.md) A run of writes to single rows is bound, but not planned
+- [5220](5220-the-interval-with-the-least-lag.md) The epochs' interval is the one with the least lag
+- [5221](5221-what-real-workers-add-to-the-engine.md) What real workers add to the engine's CPU time
+- [5222](5222-later-epochs-follow-a-divided-one.md) Later epochs follow a divided one
+- [5223](5223-short-stages-go-first.md) Short stages go first
+- [5224](5224-no-more-grids.md) The grid routes are gone
