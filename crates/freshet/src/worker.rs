@@ -85,6 +85,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
     let started_threads = threads_within(memory, threads);
     let fuel = Fuel::of_thread(memory, started_threads);
+    let fuel = std::env::var("K_FUEL").map_or(fuel, |_| Fuel { rows: fuel.rows / 8, bytes: fuel.bytes / 8 });
     let (process, closed) = (Process::default(), ClosedEngines::default());
     let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
         let mut engine = Dataflow::new(started_threads.into(), memory)

@@ -260,11 +260,12 @@ impl Pipeline {
     /// While memory is short, nothing runs beside an epoch's later steps, which were made to save it.
     pub fn next(&mut self, exchange: &mut Exchange, is_short_of_memory: bool) -> Option<Runnable> {
         self.count_votes(exchange);
-        let runs_alone = is_short_of_memory && self.open.front()?.has_stepped;
+        static TRIAL: std::sync::LazyLock<[bool; 2]> = std::sync::LazyLock::new(|| ["K_OLDEST", "K_ALONE"].map(|it| std::env::var(it).is_ok()));
+        let runs_alone = (is_short_of_memory || TRIAL[1]) && self.open.front()?.has_stepped;
         let places = 0..self.open.len().min(if runs_alone { 1 } else { BEGUN_EPOCHS_MAX });
         let mut runnable = places.filter_map(|place| Some((place, self.runnable_stage(place, exchange)?)));
         // Passing the oldest epoch takes memory, and is of use only to other members.
-        let is_in_order = is_short_of_memory || exchange.members() == 1;
+        let is_in_order = TRIAL[0] || is_short_of_memory || exchange.members() == 1;
         let place = if is_in_order { runnable.next()?.0 } else { self.precedence.first(runnable)? };
         let open = &mut self.open[place];
         if let Phase::Waiting(stage, barrier) = open.phase {
