@@ -13,10 +13,10 @@ run() {
 }
 if [ $(basename $PWD) = start ]; then
   run p A=1 $P; run F A=1 $F
-  w=$([ $n = 2 ] && echo 48 || echo 72)
-  for r in grid2 hubs; do run R$w FRESHET_ROUTE=$r --workers $w --worker-memory 1GiB --mix core --rate max --events 24M --verify-views 0; done
+  w=$([ $n = 1 ] && echo 48 || echo 72)
+  [ $n -lt 2 ] && for r in grid2 hubs; do run R$w FRESHET_ROUTE=$r --workers $w --worker-memory 1GiB --mix core --rate max --events 24M --verify-views 0; done
 else
   run P A=1 $P $([ $n = 0 ] && echo --oracle workloads/oracle --verify-views 8); run P K_OLDEST=1 $P; run F A=1 $F
-  [ $n = 0 ] && run F K_OLDEST=1 $F
-  [ $n -gt 0 ] && { run F K_FUEL=1 $F; run F "K_FUEL=1 K_ALONE=1" $F; }
+  [ $n != 1 ] && run F K_OLDEST=1 $F
+  [ $n = 1 ] && { run F K_FUEL=1 $F; run F "K_FUEL=1 K_ALONE=1" $F; }
 fi; true
