@@ -13,7 +13,7 @@ pub struct Config {
     pub epoch_interval: Duration,
     /// Whether an epoch may come sooner than that while the load is light.
     pub seals_early: bool,
-    /// Epochs lengthen by themselves up to this, while that relieves busy workers. When the workers are behind, input
+    /// Epochs lengthen by themselves up to this, as far as that lessens the lag. When the workers are behind, input
     /// gathers for longer.
     pub epoch_interval_max: Duration,
     /// The least time between two checkpoints that nothing waits for. Beyond 333 workers it grows, to twice as long at most.

@@ -171,7 +171,6 @@ impl Leader {
             outbox: Vec::new(),
             hang_ups: Vec::new(),
         };
-        leader.inherit_interval();
         leader
     }
 

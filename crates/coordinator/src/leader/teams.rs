@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::Leader;
 use super::workers::Crew;
 use crate::log::{Ledger, Record, ReplicaRecord, Seal};
-use crate::seal::{EPOCH_LAG_MAX, Laggard};
+use crate::seal::{EPOCH_LAG_MAX, Laggard, Restraint, pacing};
 
 /// A team without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
@@ -36,11 +36,6 @@ const AWAITED_BUILD_STALL_MAX: Duration = Duration::from_secs(10);
 
 /// A team that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
 const STAND_IN_MAX: Duration = Duration::from_secs(3);
-
-/// Another team sets the epochs' interval only if its workers are busy for this much more of their time.
-const PACE_SETTER_BONUS: f64 = 0.1;
-/// A new leader finds that interval in so many epochs.
-const INHERITED_EPOCHS: usize = 6;
 
 impl Leader {
     /// Whether the sender is welcome. The first worker of a team is not: it calls again, and by then the team is open.
@@ -127,7 +122,7 @@ impl Leader {
         }
         self.sealer.builders = builders;
 
-        self.share_interval();
+        self.choose_interval(now);
         let replicates = |crew: &&Crew| self.ledger.rules_of(&crew.id.team).is_some_and(|rules| rules.replicates);
         let replicas = self.crews.values().filter(replicates);
         self.sealer.replica_computed = replicas.map(|crew| crew.admission.computed()).max().unwrap_or_default();
@@ -163,33 +158,19 @@ impl Leader {
         rations.review(now, forks);
     }
 
-    /// The default pool's teams get the same epochs, which are as long as the busiest of them needs.
-    fn share_interval(&mut self) {
-        let busy = |crew: &Crew| crew.sizing.load().unwrap_or_default() / self.members_of(crew).count().max(1) as f64;
-        let claim = |crew: &&Crew| {
-            let lesser = self.started_twin_of(crew).map_or(f64::INFINITY, busy).min(busy(crew));
-            (lesser + if crew.pacing.is_leading { PACE_SETTER_BONUS } else { 0.0 }, crew.id.clone())
+    /// All teams get the same epochs, whose length follows the costs of those that may hold producers back.
+    fn choose_interval(&mut self, now: Instant) {
+        let shortest = self.config.epoch_interval;
+        let held_back = self.sealer.waited(now).saturating_sub(self.default_crew().admission.interval);
+        let costs = |crew: &Crew| {
+            // Rows that wait for memory, a checkpoint or another team are no work that this one is behind with.
+            let is_holding_back = crew.admission.restraint(now) == Some(Restraint::Compute);
+            let held_back = if is_holding_back { held_back } else { Duration::ZERO };
+            crew.epoch_costs.costs(crew.admission.backlog_age(now) + held_back)
         };
-        let teams = Vec::from_iter(self.crews_of(DEFAULT_POOL).filter(|crew| crew.id.twin == Twin::A));
-        let interval =
-            teams.iter().find(|it| it.pacing.is_leading).map_or(self.default_crew(), |it| it).pacing.interval();
-        let setter = teams.iter().map(claim).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, id)| id);
-        for crew in self.crews.values_mut().filter(|crew| crew.id.team.is_in_default_pool()) {
-            crew.admission.interval = interval;
-            if !crew.pacing.is_leading || setter.as_ref() != Some(&crew.id) {
-                crew.pacing.follow(interval);
-            }
-            crew.pacing.is_leading = setter.as_ref() == Some(&crew.id);
-        }
-    }
-
-    /// Goes on with the interval of the last leader's epochs, if input has come in all of them.
-    pub(super) fn inherit_interval(&mut self) {
-        let newest = || self.ledger.epochs.iter().rev().take(INHERITED_EPOCHS).take_while(|it| !it.inputs.is_empty());
-        let gaps = newest().zip(newest().skip(1)).map(|(later, earlier)| later.time.since(earlier.time));
-        if let Some(interval) = gaps.min().filter(|_| newest().count() == INHERITED_EPOCHS) {
-            self.crews.values_mut().for_each(|crew| crew.pacing.follow(interval));
-        }
+        let teams = Vec::from_iter(self.pacing_crews(now).map(costs));
+        let interval = pacing::interval(&teams, shortest..=self.config.epoch_interval_max.max(shortest));
+        self.crews.values_mut().for_each(|crew| crew.admission.interval = interval);
     }
 
     /// The teams whose pace producers must keep.

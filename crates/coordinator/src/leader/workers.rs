@@ -14,7 +14,7 @@ use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::seal::unsaved::{allowance, pressure};
-use crate::seal::{Activity, Admission, Headway, Pacing, Sighting};
+use crate::seal::{Activity, Admission, EpochCosts, Headway, Sighting};
 use crate::steer::{RunOrders, Steering, assignment};
 use crate::trace::Tracer;
 
@@ -36,7 +36,7 @@ pub struct Crew {
     pub headway: Headway,
     pub steering: Steering,
     pub tracer: Tracer,
-    pub pacing: Pacing,
+    pub epoch_costs: EpochCosts,
     /// As [`Config::step_fuel`].
     step_fuel: Option<Fuel>,
     pub sizing: Sizing,
@@ -77,7 +77,7 @@ impl Crew {
             id: ledger.id.clone(),
             admission,
             headway,
-            pacing: Pacing::new(config, now),
+            epoch_costs: EpochCosts::new(now),
             step_fuel: config.step_fuel,
             sizing: Sizing::new(now),
             gauge: Gauge::new(now),
@@ -300,15 +300,14 @@ impl Crew {
         let activity = Activity {
             rows: self.admission.rows_upto(computed),
             epochs: computed.0.saturating_sub(self.admission.computed().0),
+            latency: self.admission.backlog_age(now),
             mean_busy: mean_just_now,
-            // Epochs are not lengthened for a twin with a slow worker.
-            busiest: self.steering.twin.map_or(busiest, |twin| busiest.min(twin.busiest)),
+            busiest: busiest.max(mean_just_now),
         };
-        self.pacing.observe(now, (!stalled).then_some(activity));
+        self.epoch_costs.observe(now, (!stalled).then_some(activity));
         let busy_workers = (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64);
         self.sizing.observe(now, busy_workers);
         self.gauge.observe(now, busy_workers, self.admission.backlog_age(now));
-        self.admission.interval = self.pacing.interval();
         self.admission.short_of_memory = short_of_memory;
         self.admission.unsaved_limit.allowance = members.workers.iter().map(allowance).reduce(|a, b| a + b);
         self.admission.observe_costliest_view(now, computed, costliest_view);

@@ -6,12 +6,14 @@ mod admission;
 mod build;
 mod caught_up;
 mod conflicts;
+mod epoch_costs;
 mod fairness;
 mod haste;
 mod headway;
 mod names;
 mod new_expiry;
-mod pacing;
+mod offered;
+pub mod pacing;
 mod rations;
 mod refusals;
 mod replays;
@@ -37,11 +39,13 @@ pub use build::Builder;
 use build::Builders;
 use caught_up::CaughtUpTables;
 use conflicts::{Locks, Writes};
+pub use epoch_costs::{Activity, EpochCosts};
 use fairness::{Turn, Turns};
 use haste::Haste;
 pub use headway::{EPOCH_LAG_MAX, Headway, Sighting};
 use names::Names;
-pub use pacing::{Activity, Pacing};
+pub use offered::Demand;
+use offered::Offered;
 pub use rations::Laggard;
 use rations::Rations;
 use refusals::Refusals;
@@ -83,6 +87,7 @@ pub struct Sealer {
     /// By turn.
     offers: VecDeque<Offer>,
     turns: Turns,
+    offered: Offered,
     /// When the one among them that has waited longest came.
     oldest: Option<Instant>,
     /// Offers that skip ahead of their producer's next batch.
@@ -170,6 +175,7 @@ impl Sealer {
         Sealer {
             offers: VecDeque::new(),
             turns: Turns::default(),
+            offered: Offered::default(),
             oldest: None,
             early: Vec::new(),
             changes: VecDeque::new(),
@@ -197,6 +203,7 @@ impl Sealer {
     }
 
     pub fn offer(&mut self, now: Instant, asker: Asker, batch: Batch) {
+        self.offered.note(now, &batch);
         let turn = self.turns.take(&asker.0, &batch);
         let place = self.offers.iter().rposition(|offer| offer.turn <= turn).map_or(0, |before| before + 1);
         self.offers.insert(place, Offer { asker, batch, since: now, turn });
@@ -223,6 +230,11 @@ impl Sealer {
     /// How long the oldest batch has waited.
     pub fn waited(&self, now: Instant) -> Duration {
         self.oldest.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// What producers ask of each table that has had a batch under this leader.
+    pub fn demands(&self, now: Instant) -> BTreeMap<TableId, Demand> {
+        self.offered.demands(now, self.offers.iter().map(|offer| (&offer.batch, offer.since)))
     }
 
     /// A fork for which a batch has lately had to wait.
@@ -477,7 +489,9 @@ impl Sealer {
         let catalog_changed = if new_tables.is_some() { epoch } else { ledger.sealed().catalog.since };
         self.refusals.begin(epoch);
         if let Some(tables) = new_tables {
-            self.writes.retain(|table| tables.iter().any(|rules| rules.id == table));
+            let exists = |table| tables.iter().any(|rules| rules.id == table);
+            self.writes.retain(exists);
+            self.offered.retain(exists);
         }
         let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
         let given_up: Vec<Offer> = self.early.extract_if(.., |offer| overdue(offer)).collect();
