@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use freshet_protocol::engine::{BEGUN_EPOCHS_MAX, Next};
-use freshet_protocol::step::{Remaining, Step};
+use freshet_protocol::step::{Cleared, Remaining, Step};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Stage};
 
@@ -23,8 +23,7 @@ struct OpenEpoch {
     /// The one that is running, or has run last.
     step: Step,
     next_stage: Stage,
-    /// It is known to have several steps.
-    is_divided: bool,
+    cleared: Cleared,
 }
 
 impl CallOrder {
@@ -47,9 +46,8 @@ impl CallOrder {
             }
             self.begun = epoch;
         }
-        let open = self.open.entry(epoch).or_insert(OpenEpoch { step, next_stage: Stage(0), is_divided: false });
-        open.step = step;
-        open.is_divided |= !step.is_of_last_part();
+        let new = OpenEpoch { step, next_stage: Stage(0), cleared: Cleared::default() };
+        self.open.entry(epoch).or_insert(new).step = step;
         self.resume(epoch, Stage(0));
     }
 
@@ -58,7 +56,7 @@ impl CallOrder {
         let due = self.open.get(&epoch).map(|open| open.next_stage);
         assert!(due == Some(stage), "epoch {epoch} runs {stage:?}, and {due:?} is due");
         for (earlier, open) in self.open.range(..epoch) {
-            assert!(open.next_stage > stage && !open.is_divided, "epoch {epoch} overtakes {earlier} in {stage:?}");
+            assert!(open.cleared.contains(stage), "epoch {epoch} overtakes {earlier} in {stage:?}");
         }
     }
 
@@ -67,8 +65,8 @@ impl CallOrder {
         let open = self.open.get_mut(&epoch).expect("its stage has just run");
         match next {
             Next::Send(_, remaining) => {
+                open.cleared.note(open.step, open.next_stage, *remaining);
                 open.next_stage = open.next_stage.next();
-                open.is_divided |= *remaining == Remaining::More;
             }
             Next::Done { remaining: Remaining::Nothing, .. } if open.step.is_of_last_part() => {
                 self.open.remove(&epoch);
@@ -109,7 +107,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "epoch 2 overtakes 1 in Stage(0)")]
-    fn later_epochs_stand_still_behind_a_divided_one() {
+    fn no_later_epoch_runs_a_stage_that_has_work_left() {
         call([(1, 0), (1, 1), (2, 0)], Remaining::More);
     }
 

@@ -6,8 +6,8 @@
 //!   epoch, the first is another round of its part.
 //! - Each stage sees epochs in order, and each epoch its stages in order. Stage 0 of a later epoch may run before
 //!   deeper stages of an earlier one.
-//! - An epoch's steps run one after another. No later epoch runs a stage once this one is known to have several: its input is
-//!   divided, or a stage has said [`Remaining::More`].
+//! - An epoch's steps run one after another. A later epoch runs a stage only when this one has
+//!   [cleared](crate::step::Cleared) it, so it may run beside any step of the last part.
 //! - An epoch whose `catalog`, `built` or [`Work::is_restoring`] differs from its predecessor's, or that
 //!   [`Work::builds_on_finished_epochs`], begins only when all earlier epochs have finished.
 

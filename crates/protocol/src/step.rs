@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
 use crate::work::{BuildStep, Input, Work};
+use crate::{Epoch, Stage};
 
 /// One step of one epoch, or the state after it. Steps are ordered as they run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,6 +88,29 @@ pub enum Remaining {
     #[default]
     Nothing,
     More,
+}
+
+/// The stages that an open epoch has left behind for good on one worker, and that later epochs may therefore run.
+///
+/// The shallowest stage with work left goes first. So once the last part has passed a stage with nothing remaining, its later
+/// rounds find nothing to do up to there.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cleared {
+    /// It is all those before this one.
+    upto: Stage,
+}
+
+impl Cleared {
+    /// A stage of this step has ended.
+    pub fn note(&mut self, step: Step, stage: Stage, remaining: Remaining) {
+        if step.is_of_last_part() && remaining == Remaining::Nothing {
+            self.upto = self.upto.max(stage.next());
+        }
+    }
+
+    pub fn contains(self, stage: Stage) -> bool {
+        stage < self.upto
+    }
 }
 
 /// How much more one thread may read or emit in one stage of a step.

@@ -1,8 +1,8 @@
 //! Says under which name each barrier of an epoch goes through the exchange.
 //!
 //! The exchange carries each stage's epochs in order. When an epoch turns out to need a second step, some members have already
-//! sent later epochs' barriers, so that step can't use the same channels. But from then on only this epoch runs, one barrier
-//! at a time. So those barriers are simply numbered, and go on the channel of stage 0, to which nothing else is sent.
+//! sent later epochs' barriers, so that step can't use the same channels. But only the oldest open epoch can have
+//! finished a step, and it has one barrier at a time. So those barriers are simply numbered, and go on the channel of stage 0, to which nothing else is sent.
 
 use freshet_protocol::{Epoch, Stage};
 

@@ -303,9 +303,10 @@ impl Worker {
         if is_held_by_reader && self.vitals.resident_bytes > self.config.memory_budget {
             return;
         }
+        // Earlier epochs are saved at their ends, without a pause, so only this one's time counts.
+        let unsaved = member.committed_at.max(member.finished_at).elapsed();
         let is_due = member.save_pending.is_some()
-            && member.committed_at.elapsed()
-                > (member.pause_took * WORK_PER_PAUSE).max(self.config.step_checkpoint_interval);
+            && unsaved > (member.pause_took * WORK_PER_PAUSE).max(self.config.step_checkpoint_interval);
         let members = member.assignment.topology.hub_of.len();
         member.pipeline.vote(is_due || member.needs_pause, members, &mut member.exchange);
         member.voted_at = Instant::now();
@@ -313,8 +314,9 @@ impl Worker {
 
     fn compute_stage(&mut self) -> Option<Task> {
         self.vote();
-        let Member { pipeline, exchange, .. } = self.sound_member().filter(|member| member.fault.is_none())?;
-        match pipeline.next(exchange)? {
+        let Member { pipeline, exchange, needs_pause, .. } =
+            self.sound_member().filter(|member| member.fault.is_none())?;
+        match pipeline.next(exchange, *needs_pause)? {
             Runnable::Begin(part, fetched) => task(move |engine| {
                 let work = &part.work;
                 let _span = tracing::info_span!("stage", epoch = %work.epoch, stage = 0).entered();
@@ -391,7 +393,8 @@ impl Worker {
                 let Some(time) = member.pipeline.finish_step(epoch, late_rows, remaining) else {
                     return self.chores.extend([Chore::Meter, Chore::Background]);
                 };
-                self.housekeeping.after_epoch(Instant::now(), time, &mut self.chores);
+                member.finished_at = Instant::now();
+                self.housekeeping.after_epoch(member.finished_at, time, &mut self.chores);
                 self.vitals.problem = None;
                 if !self.chores.iter().any(|chore| matches!(chore, Chore::Background)) {
                     self.chores.push_back(Chore::Background);

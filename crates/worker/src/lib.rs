@@ -64,7 +64,7 @@ pub struct Config {
     pub chain_links_max: usize,
     /// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
     pub load_bytes_per_thread: usize,
-    /// Unless memory is short, the least time from a checkpoint to one within an epoch. A crash or a move repeats about this
+    /// Unless memory is short, the least time for which an epoch runs before a checkpoint within it. A crash or a move repeats about this
     /// much of a large epoch. But a view that is stopped after such a checkpoint makes all workers load their state again.
     pub step_checkpoint_interval: std::time::Duration,
     /// The local disk, through which the engine reads its sorted runs. Without one, as in the simulator, the worker

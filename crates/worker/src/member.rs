@@ -81,6 +81,8 @@ pub struct Member {
     pub committed: [Step; 2],
     /// When we heard of the newest.
     pub committed_at: Instant,
+    /// When an epoch last finished.
+    pub finished_at: Instant,
     /// The oldest epoch whose contents the engine can still tell.
     pub readable: Epoch,
     /// What the engine was last told to forget.
@@ -136,6 +138,7 @@ impl Member {
             draft: None,
             committed: [checkpoint; 2],
             committed_at: Instant::now(),
+            finished_at: Instant::now(),
             readable: checkpoint.whole_epoch(),
             forgotten: checkpoint,
             voted_at: Instant::now(),

@@ -2,7 +2,7 @@
 //!
 //! - Each stage sees the epochs in order, and the oldest epoch that can run goes first.
 //! - An epoch that changes the dataflow, or feeds a build from state, begins only when all before it have finished.
-//! - An epoch's steps run one after another, and later epochs stand still once it is known to have several.
+//! - An epoch's steps run one after another. Later epochs follow it through the stages that it has [cleared](Cleared).
 //! - Between two steps the members vote. If any wants a checkpoint, all pause until that is in the log.
 //! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use freshet_exchange::{Arrivals, Exchange};
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::kept::{KeptId, Restore};
-use freshet_protocol::step::{Part, Remaining, Step};
+use freshet_protocol::step::{Cleared, Part, Remaining, Step};
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Stage, Timestamp};
 
@@ -61,9 +61,8 @@ struct Open {
     /// That of the running or next step.
     part: Part,
     later_parts: VecDeque<Part>,
-    /// It is known to have several steps.
-    is_divided: bool,
-    /// One of them has finished in this generation.
+    cleared: Cleared,
+    /// One of its steps has finished in this generation.
     has_stepped: bool,
     /// Of the steps so far.
     late_rows: u64,
@@ -76,11 +75,7 @@ struct Open {
 
 impl Open {
     fn has_passed(&self, stage: Stage) -> bool {
-        match self.phase {
-            Phase::Running(at) | Phase::Waiting(at, _) => at > stage && !self.is_divided,
-            Phase::Finished => true,
-            _ => false,
-        }
+        matches!(self.phase, Phase::Finished) || self.cleared.contains(stage)
     }
 
     fn enter(&mut self, phase: Phase) -> Phase {
@@ -182,7 +177,7 @@ impl Pipeline {
             before != self.dataflow || self.is_frugal || work.builds_on_finished_epochs() || next <= self.last_onset;
         self.open.push_back(Open {
             part,
-            is_divided: !later_parts.is_empty(),
+            cleared: Cleared::default(),
             later_parts,
             has_stepped: false,
             late_rows: 0,
@@ -234,8 +229,10 @@ impl Pipeline {
         self.open[0].enter(Phase::Voting(step, barrier));
     }
 
-    pub fn next(&mut self, exchange: &mut Exchange) -> Option<Runnable> {
-        for i in 0..self.open.len().min(BEGUN_EPOCHS_MAX) {
+    /// While memory is short, nothing runs beside an epoch's later steps, which were made to save it.
+    pub fn next(&mut self, exchange: &mut Exchange, is_short_of_memory: bool) -> Option<Runnable> {
+        let runs_alone = is_short_of_memory && self.open.front().is_some_and(|oldest| oldest.has_stepped);
+        for i in 0..self.open.len().min(if runs_alone { 1 } else { BEGUN_EPOCHS_MAX }) {
             let in_turn = |stage| self.open.range(..i).all(|earlier| earlier.has_passed(stage));
             let (epoch, alone) = (self.open[i].part.step.epoch, self.open[i].alone);
             match self.open[i].phase {
@@ -276,8 +273,8 @@ impl Pipeline {
         let barrier = if self.epoch(epoch).has_stepped { self.later_barriers.next() } else { Barrier { epoch, stage } };
         exchange.send(barrier.epoch, barrier.stage, payloads);
         let open = self.epoch(epoch);
-        open.is_divided |= remaining == Remaining::More;
-        open.enter(Phase::Waiting(stage, barrier));
+        let Phase::Running(ended) = open.enter(Phase::Waiting(stage, barrier)) else { unreachable!("a stage has run") };
+        open.cleared.note(open.part.step, ended, remaining);
     }
 
     /// A step has finished. If it was its epoch's last, this returns that epoch's time.

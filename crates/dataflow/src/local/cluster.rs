@@ -10,7 +10,7 @@ use freshet_protocol::fork::{Fork, ForkCause};
 use freshet_protocol::kept::Restore;
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
-use freshet_protocol::step::{Fuel, Part, Remaining, Step};
+use freshet_protocol::step::{Cleared, Fuel, Part, Remaining, Step};
 use freshet_protocol::stop::{Culprit, StoppedSince};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Owners, Rank, Stage, VNODES, Vnode};
@@ -73,8 +73,8 @@ struct Open {
     epoch: Epoch,
     /// The first is that of the running or next step.
     parts: VecDeque<Part>,
-    /// It is known to have several steps, so later epochs stand still.
-    is_divided: bool,
+    /// On all members.
+    cleared: Cleared,
     finished: Option<Step>,
     /// The one to run next, and what each rank gets for it.
     stage: Stage,
@@ -131,10 +131,12 @@ impl Cluster {
     /// Runs one stage of one epoch on all members, if there is any left to run.
     pub fn step(&mut self, log: &Log) -> bool {
         // `None` stands for the next epoch's stage 0.
-        let free = |index: &usize| *index == 0 || self.open[index - 1].stage > self.open[*index].stage;
-        let divided = self.open.iter().position(|open| open.is_divided);
-        let mut choices: Vec<_> = (0..divided.map_or(self.open.len(), |it| it + 1)).filter(free).map(Some).collect();
-        if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..).filter(|_| divided.is_none()) {
+        let is_clear =
+            |index: usize, stage| self.open.iter().take(index).all(|earlier| earlier.cleared.contains(stage));
+        let free = (0..self.open.len()).filter(|index| is_clear(*index, self.open[*index].stage));
+        let mut choices: Vec<_> = free.map(Some).collect();
+        let unbegun = log.epochs.get(self.begun.0 as usize..).filter(|_| is_clear(self.open.len(), Stage(0)));
+        if let Some([previous, next, ..]) = unbegun {
             let waits = (next.catalog, next.built, next.is_restoring())
                 != (previous.catalog, previous.built, previous.is_restoring())
                 || next.builds_on_finished_epochs();
@@ -194,8 +196,8 @@ impl Cluster {
         let rows: u64 = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
         let rows = if self.has_tiny_fuel { self.rng.random_range(rows / 4 + 1..=2 * rows + 1) } else { u64::MAX };
         let parts = VecDeque::from(work.parts(self.checkpoint, Fuel { rows, bytes: u64::MAX }));
-        let (epoch, is_divided) = (work.epoch, parts.len() > 1);
-        self.open.push_back(Open { epoch, parts, is_divided, finished: None, stage: Stage(0), payloads: Vec::new() });
+        let (epoch, cleared) = (work.epoch, Cleared::default());
+        self.open.push_back(Open { epoch, parts, cleared, finished: None, stage: Stage(0), payloads: Vec::new() });
         self.begin_step(log, self.open.len() - 1)
     }
 
@@ -243,8 +245,8 @@ impl Cluster {
     /// An open epoch has run a stage, with an outcome on each member.
     fn advance(&mut self, index: usize, outcomes: Vec<Next>) {
         let (open, remaining) = (&mut self.open[index], Vec::from_iter(outcomes.iter().map(Next::remaining)));
-        open.is_divided |= remaining.contains(&Remaining::More);
         if let Some(payloads) = exchange(outcomes, &mut self.rng) {
+            open.cleared.note(open.parts[0].step, open.stage, remaining.into_iter().max().unwrap_or_default());
             (open.stage, open.payloads) = (open.stage.next(), payloads);
             return;
         }
