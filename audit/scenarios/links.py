@@ -48,7 +48,7 @@ async def lasting_faults(cluster, traffic, rng):
     cluster.bucket.stalled = lambda node, verb, key: False
 
 
-@scenario(route="grid2")
+@scenario(route="hubs")
 async def slow_workers(cluster, traffic, rng):
     """Two workers crawl, and another node dies while they are relieved of their vnodes."""
     for _ in range(3):

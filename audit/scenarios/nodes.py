@@ -112,7 +112,6 @@ async def storm(cluster, traffic, rng):
 
 
 scenario(name="storm_on_hubs", on_s3=True, route="hubs")(storm)
-scenario(name="storm_on_hub_grid", on_s3=True, route="hub-grid")(storm)
 # Twenty times the checkpoints and collections, for the faults to fall into.
 scenario(name="storm_in_a_hurry", threads=2, on_s3=True, hurried=True)(storm)
 

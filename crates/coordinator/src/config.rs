@@ -30,13 +30,11 @@ pub struct Config {
     pub twins_from_workers: Option<usize>,
     /// For tests and measurements: twins are made without a wait, and kept whatever the load.
     pub forces_twins: bool,
-    /// By default it follows the size of the cluster and its traffic.
+    /// By default it follows the size of a team, and whether its members share machines.
     pub routing: Option<Routing>,
     /// For each thread of a worker, by which large inputs are divided. By default it follows from the workers' memory. It must
     /// be the same on all of a cluster's coordinators.
     pub step_fuel: Option<Fuel>,
-    /// More than this is too much for one worker to relay.
-    pub hub_bytes_per_second_max: u64,
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
     /// all of a cluster's coordinators.
     pub log_block_entries: u64,
@@ -65,7 +63,6 @@ impl Config {
             forces_twins: false,
             routing: None,
             step_fuel: None,
-            hub_bytes_per_second_max: 200_000_000,
             log_block_entries: 256,
             orphan_epochs: 300,
             collect_interval: Duration::from_secs(10),

@@ -9,7 +9,7 @@ use crate::ExchangeError;
 use crate::credit::{Budget, Channel, Ledger};
 use crate::frame::{self, Cargo, FRAME_BYTES_MAX, Header, Label, Rest};
 use crate::parcel::{Allowance, Piece};
-use crate::route::{Link, Route, SHORTCUT_MEMBERS_MAX};
+use crate::route::{Link, Route};
 use crate::shuffle::{Arrivals, Shuffle};
 
 /// How many epochs a peer may have open at one stage. Barriers need no credit, so nothing else bounds them. This is far
@@ -33,15 +33,8 @@ pub struct Exchange {
     /// The outbound channels that may have a frame to send.
     stirred: BTreeSet<Channel>,
     queued: u64,
-    traffic: Traffic,
-}
-
-/// The size of the payloads that a worker has sent or taken. What it relays does not count, so the route hardly matters.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
-    pub bytes: u64,
-    /// The part that hubs would relay, if the route had any.
-    pub bytes_for_hubs: u64,
+    /// As [`Exchange::take_traffic`].
+    traffic: u64,
 }
 
 /// The epochs that are open at one stage.
@@ -75,7 +68,7 @@ impl Exchange {
             unfinished: BTreeMap::new(),
             stirred: BTreeSet::new(),
             queued: 0,
-            traffic: Traffic::default(),
+            traffic: 0,
             route,
         }
     }
@@ -88,7 +81,7 @@ impl Exchange {
         let open = self.stages.entry(stage).or_default();
         assert!(epoch > open.sent, "epoch {epoch} follows {} at stage {stage}", open.sent);
         open.sent = epoch;
-        self.count_traffic(payloads.iter().map(|payload| payload.len() as u64));
+        self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
         self.shuffle(epoch, stage).sent = true;
         for (bytes, rank) in payloads.into_iter().zip(0..).filter(|(bytes, _)| !bytes.is_empty()) {
             self.dispatch(epoch, stage, Rank(rank), bytes);
@@ -152,7 +145,7 @@ impl Exchange {
         if let Some(next) = open.due() {
             self.admit(next, stage);
         }
-        self.count_traffic(arrivals.piece_sizes());
+        self.traffic += arrivals.bytes();
         Some(arrivals)
     }
 
@@ -162,8 +155,8 @@ impl Exchange {
         self.queued
     }
 
-    /// The traffic since the last call.
-    pub fn take_traffic(&mut self) -> Traffic {
+    /// The size of the payloads that this worker has sent or taken since the last call. What it relays does not count.
+    pub fn take_traffic(&mut self) -> u64 {
         std::mem::take(&mut self.traffic)
     }
 
@@ -183,15 +176,6 @@ impl Exchange {
             })
         });
         oldest_of_each.min().map_or_else(Vec::new, |(_, _, peers)| peers.into_iter().collect())
-    }
-
-    fn count_traffic(&mut self, sizes: impl Iterator<Item = u64>) {
-        for bytes in sizes {
-            self.traffic.bytes += bytes;
-            if bytes < SHORTCUT_BYTES_MIN || self.route.members() > SHORTCUT_MEMBERS_MAX {
-                self.traffic.bytes_for_hubs += bytes;
-            }
-        }
     }
 
     /// Whether this is one of the sorted `links`, or a shortcut.

@@ -16,7 +16,6 @@
 mod credit;
 mod exchange;
 mod frame;
-mod grid;
 mod parcel;
 mod route;
 mod routing;
@@ -25,7 +24,7 @@ mod shuffle;
 use freshet_protocol::{Epoch, Stage};
 
 pub use crate::credit::Budget;
-pub use crate::exchange::{Exchange, Traffic};
+pub use crate::exchange::Exchange;
 pub use crate::route::Route;
 pub use crate::routing::Routing;
 pub use crate::shuffle::Arrivals;

@@ -1,7 +1,7 @@
 //! The links between workers. Each stage costs one message on each link, so a large cluster uses relays to have fewer
 //! links.
 //!
-//! The *hubs* reach each other through a [`Grid`]. If some members are not hubs, there are two more hops. In the first,
+//! The *hubs* send directly to each other. If some members are not hubs, there are two more hops. In the first,
 //! those members send all their output to their hub. In the last, they get all their input from it.
 //!
 //! Relaying a large payload costs more than a message of its own would. So a route with hubs, and with few enough members,
@@ -12,20 +12,15 @@ use std::sync::Arc;
 use freshet_protocol::Rank;
 use freshet_protocol::control::Topology;
 
-use crate::grid::Grid;
-
 /// Shortcuts are dialed when they are first needed. With more members than this, a burst would open too many at once.
-pub(crate) const SHORTCUT_MEMBERS_MAX: usize = 64;
+const SHORTCUT_MEMBERS_MAX: usize = 64;
 
 /// The paths between the members of one generation. All members must use the same route.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
-    /// The hubs' ranks, by their positions in the grid.
-    hubs: Arc<[Rank]>,
-    /// For each member, its hub's position in the grid.
-    positions: Arc<[Rank]>,
-    grid: Grid,
-    /// The number of hops before the grid's, and also after them: 0 if every member is a hub, and otherwise 1.
+    /// As [`Topology::hub_of`].
+    hub_of: Arc<[Rank]>,
+    /// The number of hops before the one between hubs, and also after it: 0 if every member is a hub, and otherwise 1.
     spokes: u8,
     /// No member has more inbound links than this.
     inbound_max: usize,
@@ -40,27 +35,23 @@ pub(crate) struct Link {
 
 impl Route {
     /// The route for the topology that the coordinator has chosen.
-    pub fn new(Topology { hub_of, hops }: &Topology) -> Self {
-        let hubs: Arc<[Rank]> = (0..).map(Rank).zip(hub_of).filter(|(rank, hub)| rank == *hub).map(|it| it.0).collect();
-        let position = |hub| Rank(hubs.binary_search(hub).expect("a hub is its own hub") as u16);
-        let positions: Arc<[Rank]> = hub_of.iter().map(position).collect();
-        let mut group_sizes = vec![0; hubs.len()];
-        for position in positions.iter() {
-            group_sizes[position.index()] += 1;
-        }
-        let grid = Grid::new(hubs.len(), *hops);
-        let inbound_max = grid.inbound_max() + group_sizes.into_iter().max().unwrap_or(1) - 1;
-        Self { spokes: u8::from(hubs.len() < hub_of.len()), hubs, positions, grid, inbound_max }
+    pub fn new(Topology { hub_of }: &Topology) -> Self {
+        assert!(hub_of.iter().all(|hub| hub_of[hub.index()] == *hub), "a hub is its own hub");
+        let mut group_sizes = vec![0; hub_of.len()];
+        hub_of.iter().for_each(|hub| group_sizes[hub.index()] += 1);
+        group_sizes.retain(|size| *size > 0);
+        let (hubs, group_max) = (group_sizes.len(), group_sizes.into_iter().max().expect("there is a member"));
+        Self { hub_of: hub_of[..].into(), spokes: u8::from(hubs < hub_of.len()), inbound_max: hubs + group_max - 2 }
     }
 
     /// The number of members in the generation.
     pub fn members(&self) -> usize {
-        self.positions.len()
+        self.hub_of.len()
     }
 
     /// The most hops that any bytes take.
     pub fn hops(&self) -> u8 {
-        self.grid.hops + 2 * self.spokes
+        1 + 2 * self.spokes
     }
 
     pub(crate) fn has_shortcuts(&self) -> bool {
@@ -85,23 +76,23 @@ impl Route {
 
     /// The member that holds bytes for `to` after hop `hop`, if `at` held them before it. That may be `at` again.
     pub(crate) fn next(&self, at: Rank, to: Rank, hop: u8) -> Rank {
-        if at == to || hop == self.spokes + self.grid.hops {
+        if at == to || hop > self.spokes {
             to
         } else if hop < self.spokes {
             self.hub_of(at)
         } else {
-            self.hubs[self.grid.next(self.positions[at.index()], self.positions[to.index()], hop - self.spokes).index()]
+            self.hub_of(to)
         }
     }
 
     /// The links on which `me` sends.
     pub(crate) fn outbound(&self, me: Rank) -> impl Iterator<Item = Link> {
-        self.links(me, self.grid.outbound(self.positions[me.index()]), 0, self.hops() - 1)
+        self.links(me, 0, self.hops() - 1)
     }
 
     /// The links on which `me` receives.
     pub(crate) fn inbound(&self, me: Rank) -> impl Iterator<Item = Link> {
-        self.links(me, self.grid.inbound(self.positions[me.index()]), self.hops() - 1, 0)
+        self.links(me, self.hops() - 1, 0)
     }
 
     pub(crate) fn inbound_max(&self) -> usize {
@@ -109,23 +100,22 @@ impl Route {
     }
 
     fn hub_of(&self, member: Rank) -> Rank {
-        self.hubs[self.positions[member.index()].index()]
+        self.hub_of[member.index()]
     }
 
-    /// The links of `me` in one direction. A hub has those in the grid and those with its group, and any other member
-    /// has one with its hub. `with_hub` and `with_group` are the hops of those two kinds of link.
-    fn links(
-        &self,
-        me: Rank,
-        in_grid: impl Iterator<Item = Link>,
-        with_hub: u8,
-        with_group: u8,
-    ) -> impl Iterator<Item = Link> {
-        let hub = self.hub_of(me);
-        let in_grid = in_grid.map(|link| Link { hop: link.hop + self.spokes, peer: self.hubs[link.peer.index()] });
-        let group = (0..self.members() as u16).map(Rank).filter(move |&peer| peer != me && self.hub_of(peer) == me);
-        let as_hub = (hub == me).then(|| in_grid.chain(group.map(move |peer| Link { hop: with_group, peer })));
-        as_hub.into_iter().flatten().chain((hub != me).then_some(Link { hop: with_hub, peer: hub }))
+    /// The links of `me` in one direction. A hub has those with the other hubs and those with its group, and any other member
+    /// has one with its hub. `with_hub` and `with_group` are the hops of the last two kinds.
+    fn links(&self, me: Rank, with_hub: u8, with_group: u8) -> impl Iterator<Item = Link> {
+        let own_hub = self.hub_of(me);
+        (0..self.members() as u16).map(Rank).filter(move |&peer| peer != me).filter_map(move |peer| {
+            let hop = match self.hub_of(peer) {
+                _ if peer == own_hub => with_hub,
+                hub if hub == me => with_group,
+                hub if hub == peer && own_hub == me => self.spokes,
+                _ => return None,
+            };
+            Some(Link { hop, peer })
+        })
     }
 }
 

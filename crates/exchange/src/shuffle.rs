@@ -96,13 +96,9 @@ impl Shuffle {
 pub struct Arrivals(Vec<Piece>);
 
 impl Arrivals {
-    pub(crate) fn piece_sizes(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().map(Piece::len)
-    }
-
     /// The total size of the payloads.
     pub fn bytes(&self) -> u64 {
-        self.piece_sizes().sum()
+        self.0.iter().map(Piece::len).sum()
     }
 
     /// The non-empty payloads, in the order of their senders' ranks. A payload that came in several pieces is copied,

@@ -32,7 +32,7 @@ pub struct Flags {
     /// A worker that is silent for this long is declared dead. At least 500ms [default: 1s]
     #[arg(long, value_parser = parse_failure_timeout, value_name = "TIME")]
     failure_timeout: Option<Duration>,
-    /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]
+    /// How workers reach each other: direct or hubs [default: chosen to suit the cluster]
     #[arg(long)]
     route: Option<freshet_coordinator::Routing>,
     /// Never run a team twice. That saves CPU time and memory, but results then wait for each recovery. Give it to every coordinator

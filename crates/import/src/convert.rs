@@ -67,6 +67,9 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     // A producer's running hash begins with its next batch. A replay of earlier ones can't be proven, and is refused.
     tree.edit("Ledger", |ledger| ledger.add("hashes", EMPTY_MAP))?;
     tree.edit("Ledger", |ledger| ledger.add("pins", Vec::<()>::new()))?;
+    // No generation outlasts an upgrade, and the next one gets a route of its own.
+    tree.edit("Members", |members| members.take("routing").map(drop))?;
+    tree.edit("Topology", |topology| topology.take("hops").map(drop))?;
     let mut ledger: Ledger = tree.into_type()?;
     // Views' digests count from the checkpoint on, so twins must begin from the same one. The leader opens each twin B anew.
     ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);

@@ -142,8 +142,6 @@ pub struct Vitals {
     pub slow_links: Vec<u64>,
     /// Its own payloads, sent and taken. What it relays does not count, so the figure is the same on any route.
     pub exchange_bytes_per_second: u64,
-    /// The part of those that hubs would relay.
-    pub hub_bytes_per_second: u64,
     /// All of its state, wherever that is.
     pub state_bytes: u64,
     /// The part that is in memory.
@@ -314,8 +312,6 @@ pub struct Assignment {
 pub struct Topology {
     /// For each member, the one that relays all its traffic. A hub is its own.
     pub hub_of: Vec<Rank>,
-    /// Between two hubs: the dimensions of their grid.
-    pub hops: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -66,7 +66,6 @@ pub struct Scenario {
     pub row_weight: u32,
 
     pub routing: Option<Routing>,
-    pub hub_bytes_per_second_max: u64,
     pub exchange: Budget,
     pub chain_links_max: usize,
     pub checkpoint_interval: Duration,
@@ -129,7 +128,6 @@ impl Scenario {
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
             checkpoint_stretch: [1, 1, 3][workers % 3],
             hasty_collector: dice.chance(0.7),
-            hub_bytes_per_second_max: dice.pick(&[100, 1000, 1_000_000]),
         }
     }
 
@@ -189,7 +187,6 @@ impl Scenario {
             patience: vec![Duration::from_millis(500)],
             greedy_share: 0.0,
             row_weight: 1,
-            hub_bytes_per_second_max: u64::MAX,
             exchange: Budget::default(),
             checkpoint_interval: freshet_coordinator::Config::new("".into(), "".into()).checkpoint_interval,
             checkpoint_stretch: 5,
@@ -236,7 +233,7 @@ impl Scenario {
             let twins_from_workers = usual.twins_from_workers.filter(|_| costs.setup.may_have_twins);
             return freshet_coordinator::Config { twins_from_workers, ..usual };
         }
-        let Scenario { routing, hub_bytes_per_second_max, checkpoint_interval, .. } = *self;
+        let Scenario { routing, checkpoint_interval, .. } = *self;
         let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
         let config = freshet_coordinator::Config {
             skew_window,
@@ -245,7 +242,6 @@ impl Scenario {
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),
             routing,
-            hub_bytes_per_second_max,
             checkpoint_interval,
             checkpoint_interval_max: checkpoint_interval * self.checkpoint_stretch,
             ..usual

@@ -435,10 +435,8 @@ impl Worker {
     /// Smoothed over a second or two, since one window may fall between two epochs.
     fn note_traffic(&mut self, window: Duration) {
         let traffic = self.member.as_mut().map(|member| member.exchange.take_traffic()).unwrap_or_default();
-        let smooth =
-            |rate: &mut u64, bytes: u64| *rate = (*rate * 7 + (bytes as f64 / window.as_secs_f64()) as u64) / 8;
-        smooth(&mut self.vitals.exchange_bytes_per_second, traffic.bytes);
-        smooth(&mut self.vitals.hub_bytes_per_second, traffic.bytes_for_hubs);
+        let rate = &mut self.vitals.exchange_bytes_per_second;
+        *rate = (*rate * 7 + (traffic as f64 / window.as_secs_f64()) as u64) / 8;
     }
 
     pub(crate) fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {

@@ -236,7 +236,7 @@ mod tests {
             outbox: Vec::new(),
             has_more_to_send: false,
         };
-        let route = Route::new(&Topology { hub_of: vec![Rank(0), Rank(1)], hops: 1 });
+        let route = Route::new(&Topology { hub_of: vec![Rank(0), Rank(1)] });
         (peers, Exchange::new(me, route, Budget::default()))
     }
 

@@ -227,7 +227,7 @@ mod tests {
         worker.obey(Order::Start(Box::new(Assignment {
             generation: Generation(1),
             me: Rank(0),
-            topology: Topology { hub_of: vec![Rank(0)], hops: 1 },
+            topology: Topology { hub_of: vec![Rank(0)] },
             peers: Vec::new(),
             failure_timeout: Default::default(),
             owners: vec![Rank(0); VNODES].into(),

@@ -127,7 +127,7 @@ impl Bench {
         self.worker.obey(Order::Start(Box::new(Assignment {
             generation: self.worker.generation.next(),
             me: Rank(0),
-            topology: Topology { hub_of: vec![Rank(0); 2], hops: 1 },
+            topology: Topology { hub_of: vec![Rank(0); 2] },
             peers: Vec::new(),
             failure_timeout: Default::default(),
             owners: Vnode::all().map(|vnode| Rank((!owned.contains(&vnode)).into())).collect(),

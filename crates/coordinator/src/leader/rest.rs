@@ -154,7 +154,7 @@ mod tests {
         let worker = Identity { name, address, replica, incarnation: 7, threads: 1, memory_budget: 1 << 30 };
         let members = Arc::make_mut(&mut ledger.default_mut().members);
         (members.workers, members.owners) = (vec![worker.clone()], vec![Rank(0); VNODES].into());
-        members.topology = Topology { hub_of: vec![Rank(0)], hops: 1 };
+        members.topology = Topology { hub_of: vec![Rank(0)] };
         let mut leader = Leader::new(Config::new("c".into(), "c".into()), now, ledger, 0);
         let next_erasure = Some(Deadline { since: Timestamp(0), age: Duration::from_secs(60) });
         let vitals = Vitals { next_erasure, ..Vitals::default() };

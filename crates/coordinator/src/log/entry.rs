@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{LateBatch, Sequence, TableRules, TeamRules, WriterId};
 use freshet_protocol::kept::{InputAfter, KeptId};
@@ -249,7 +248,6 @@ pub struct Members {
     /// As [`freshet_placement::take_places`] gives them. With none, each worker has the place of its own name.
     pub places: Vec<(Name, Name)>,
     pub owners: Owners,
-    pub routing: Routing,
     pub topology: Topology,
     pub stopped_since: freshet_protocol::stop::StoppedSince,
     /// In the order of their views.

@@ -25,7 +25,6 @@ mod storeless;
 mod target;
 #[cfg(test)]
 mod tests_of_room;
-mod traffic;
 mod twinning;
 mod warden;
 
@@ -33,6 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Order, SaveOrder};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
@@ -63,7 +63,6 @@ use preloads::Preloads;
 use replay::ReplayCost;
 use shown::Shown;
 use skew::Skew;
-use traffic::Traffic;
 use warden::{Stall, TableChanges};
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
@@ -80,7 +79,7 @@ const UPLOAD_SPACING: Duration = Duration::from_millis(2);
 const SETTLE: Duration = Duration::from_millis(150);
 /// But it is not put off for longer than this.
 const SETTLE_MAX: Duration = Duration::from_secs(2);
-/// A handover holds results up for about as long as a checkpoint takes. Moves that can wait, for skew or for a better route,
+/// A handover holds results up for about as long as a checkpoint takes. Moves that can wait, such as those for skew,
 /// are made only while that is less than this, or while results are at least [`LATE`] anyway.
 const OPTIONAL_PAUSE_MAX: Duration = Duration::from_millis(1200);
 const LATE: Duration = Duration::from_secs(2);
@@ -125,7 +124,8 @@ pub struct Steering {
     config: Config,
     pub roster: Roster,
     doctor: Doctor,
-    traffic: Traffic,
+    /// As [`Config::routing`].
+    routing: Option<Routing>,
     pub skew: Skew,
     moving: Option<Move>,
     /// Since when the members have differed from what they should be.
@@ -161,7 +161,7 @@ impl Steering {
             config: config.clone(),
             roster: Roster::new(config.failure_timeout, now),
             doctor: Doctor::new(now, ledger.checkpoint),
-            traffic: Traffic::new(config, now, ledger.members),
+            routing: config.routing,
             skew: Skew::new(config, now),
             moving: None,
             unbalanced: None,
@@ -291,7 +291,6 @@ impl Steering {
         if !ledger.id.team.is_fork() {
             slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
         }
-        self.traffic.review(now, &self.roster, ledger.members);
         let mut records = Vec::new();
         let checkpoint = self
             .saving
@@ -379,8 +378,7 @@ impl Steering {
             self.catch_up.as_ref().is_some_and(|it| it.after_failure && !it.is_for_fork && !it.is_first);
         records.extend(self.finish_catch_up(now));
         let whole = if checkpoint.within.is_some() { ledger.checkpoint } else { &checkpoint };
-        let (mut members, rebalances) =
-            target.into_members(unused, ledger.members, whole, stall.catalog, &self.traffic);
+        let (mut members, rebalances) = target.into_members(unused, ledger.members, whole, stall.catalog, self.routing);
         tables.apply(&mut members, ledger);
         self.shown.defer(&stopped, &mut members, ledger);
         let is_for_fork =
@@ -403,7 +401,6 @@ impl Steering {
             team = %ledger.id,
             generation = %members.generation,
             members = members.workers.len(),
-            route = members.routing.name(),
             checkpoint = %checkpoint.step(),
             changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
             "new generation"
@@ -523,8 +520,7 @@ impl Steering {
         self.roster.dismiss(ledger.members, wanted.is_empty() && !self.roster.deal.has_stayer);
         self.doctor.delay_joiners(now, &mut wanted, &mut self.roster, ledger.members);
         self.doctor.retain_leavers(now, &mut wanted, &mut self.roster, ledger.members);
-        let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
-        if wanted.is_empty() || (is_well_routed || !may_pause) && Target::is_met(ledger.members, &wanted) {
+        if wanted.is_empty() || Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;
             if may_pause
                 && self.catch_up.is_none()

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_exchange::Routing;
 use freshet_placement::{Candidate, EXTRA_VNODES_MAX, Relief, place, take_places};
 use freshet_protocol::control::Identity;
 use freshet_protocol::results::Failure;
@@ -9,7 +10,6 @@ use freshet_protocol::status::{Cause, Rebalance};
 use freshet_protocol::{CatalogVersion, Generation, Name, Owners, VNODES, Vnode};
 use tokio::time::Instant;
 
-use super::traffic::Traffic;
 use super::{Known, Roster};
 use crate::log::{Checkpoint, Members};
 
@@ -238,7 +238,7 @@ impl Target {
         before: &Members,
         start: &Checkpoint,
         stuck: CatalogVersion,
-        traffic: &Traffic,
+        routing: Option<Routing>,
     ) -> (Members, Vec<Rebalance>) {
         let mut moved: BTreeMap<&Name, u16> = BTreeMap::new();
         for (_, from, to) in self.moves(before) {
@@ -261,11 +261,11 @@ impl Target {
         let mut stopped_since = before.stopped_since.clone();
         stopped_since.add(&self.newly_stopped, &before.stopped, stuck);
         stopped_since.forget(start.catalog.version, start.epoch);
-        let routing = traffic.routing(&machines(&self.workers));
+        let machines = machines(&self.workers);
+        let topology = routing.unwrap_or(Routing::suiting(&machines)).topology(&machines);
         let members = Members {
             generation,
-            routing,
-            topology: routing.topology(&machines(&self.workers)),
+            topology,
             workers: self.workers,
             weights: self.weights,
             places: self.places,

@@ -1,44 +1,43 @@
 //! What a stage costs in frames and network delays.
 
 use freshet_exchange::Budget;
-use freshet_exchange::Routing::{self, Direct, Grid2, Grid3, HubGrid, Hubs};
+use freshet_exchange::Routing::{self, Direct, Hubs};
 use freshet_protocol::Rank;
 
 use crate::cluster::{Cluster, epochs, route};
 
 #[test]
 fn an_empty_stage_is_one_tiny_frame_for_each_peer() {
-    for (members, routing, peers) in [(8, Direct, 7), (100, Grid2, 18), (1000, Grid3, 27)] {
-        let route = route(members, routing);
-        let hops = route.hops();
-        assert_eq!(route.peers(Rank(3)).len(), peers);
-        let mut cluster = Cluster::new(route, Budget::default(), epochs(1, 1), Box::new(|_, _, _, _| 0));
-        assert_eq!(cluster.run_in_step(1), usize::from(hops));
-        assert_eq!(cluster.frames, (members * peers) as u64);
-        assert!(cluster.frame_bytes <= 8 * cluster.frames);
-    }
+    let route = route(8, Direct);
+    assert_eq!(route.peers(Rank(3)).len(), 7);
+    let mut cluster = Cluster::new(route, Budget::default(), epochs(1, 1), Box::new(|_, _, _, _| 0));
+    assert_eq!((cluster.run_in_step(1), cluster.frames), (1, 8 * 7));
+    assert!(cluster.frame_bytes <= 8 * cluster.frames);
 }
 
 #[test]
 fn ordinary_traffic_needs_no_more_frames_and_no_round_trips() {
-    for (members, routing, hops, peers) in [(4, Direct, 1u8, 3), (16, Grid2, 2, 6), (27, Grid3, 3, 6)] {
+    for (members, routing, hops, frames, bytes) in [(4, Direct, 1, 12, 600), (20, Hubs, 3, 44, 30)] {
         // Over the run, each channel carries many times its reserve.
-        let budget = Budget { reserved: 2_000_000, lendable: 0 };
-        let mut cluster = Cluster::new(route(members, routing), budget, epochs(100, 3), Box::new(|_, _, _, _| 600));
-        assert_eq!(cluster.run_in_step(1), 300 * usize::from(hops));
-        assert_eq!(cluster.frames, 300 * (members * peers) as u64);
+        let (budget, sizes) = (Budget { reserved: 2_000_000, lendable: 0 }, Box::new(move |_, _, _, _| bytes));
+        let mut cluster = Cluster::new(route(members, routing), budget, epochs(100, 3), sizes);
+        assert_eq!((cluster.run_in_step(1), cluster.frames), (300 * hops, 300 * frames));
     }
 }
 
 #[test]
 fn a_member_behind_a_hub_sends_and_gets_one_frame_a_stage() {
-    for (routing, hops, between_hubs) in [(Hubs, 3, 35), (HubGrid, 4, 10)] {
-        let route = route(180, routing);
-        assert_eq!(route.peers(Rank(36 + 7)), [Rank(7)], "the hub is on its machine");
-        let mut cluster = Cluster::new(route, Budget::default(), epochs(3, 2), Box::new(|_, _, _, _| 50));
-        assert_eq!(cluster.run_in_step(1), 6 * hops);
-        assert_eq!(cluster.frames, 6 * 36 * (2 * 4 + between_hubs));
-    }
+    let route = route(180, Hubs);
+    assert_eq!(route.peers(Rank(36 + 7)), [Rank(7)], "the hub is on its machine");
+    let mut cluster = Cluster::new(route, Budget::default(), epochs(3, 2), Box::new(|_, _, _, _| 50));
+    assert_eq!(cluster.run_in_step(1), 6 * 3);
+    assert_eq!(cluster.frames, 6 * 36 * (2 * 4 + 35));
+}
+
+#[test]
+fn no_hub_among_a_thousand_members_has_more_than_64_peers() {
+    let route = route(1000, Hubs);
+    assert!((0..1000).all(|rank| route.peers(Rank(rank)).len() <= 64));
 }
 
 #[test]
@@ -57,7 +56,7 @@ fn only_a_large_payload_takes_a_frame_of_its_own_past_the_hubs() {
 #[test]
 fn a_small_team_has_hubs_only_where_they_add_no_hop_between_machines() {
     let routing =
-        |members: usize, machines| Routing::for_latency(&Vec::from_iter((0..members).map(|rank| rank % machines)));
+        |members: usize, machines| Routing::suiting(&Vec::from_iter((0..members).map(|rank| rank % machines)));
     assert_eq!(
         [routing(5, 1), routing(6, 1), routing(24, 4), routing(24, 24), routing(40, 40)],
         [Direct, Hubs, Hubs, Direct, Hubs]

@@ -37,7 +37,7 @@ fn a_worker_turns_slow_and_recovers() {
 
 #[test]
 fn relays_die_like_any_worker() {
-    succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_ROUTE", "grid2"));
+    succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_ROUTE", "hubs"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
