@@ -124,7 +124,7 @@ impl Leader {
     /// The ledger's last entry is this term's first.
     pub fn new(config: Config, now: Instant, ledger: Ledger, nonce: u64) -> Leader {
         let crews = ledger.replicas().map(|it| (it.id.clone(), Crew::new(&config, now, ledger.term, &it))).collect();
-        let mut leader = Leader {
+        Leader {
             term: ledger.term,
             nonce,
             sealer: Sealer::new(&config, now),
@@ -170,8 +170,7 @@ impl Leader {
             standby_problems: BTreeMap::new(),
             outbox: Vec::new(),
             hang_ups: Vec::new(),
-        };
-        leader
+        }
     }
 
     pub fn ledger(&self) -> &Ledger {

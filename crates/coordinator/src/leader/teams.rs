@@ -13,7 +13,7 @@ use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::team::{Replica, Twin};
-use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Peer};
+use freshet_protocol::{Epoch, Message, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -161,7 +161,8 @@ impl Leader {
     /// All teams get the same epochs, whose length follows the costs of those that may hold producers back.
     fn choose_interval(&mut self, now: Instant) {
         let shortest = self.config.epoch_interval;
-        let held_back = self.sealer.waited(now).saturating_sub(self.default_crew().admission.interval);
+        let before = self.default_crew().admission.interval;
+        let held_back = self.sealer.waited(now).saturating_sub(before);
         let costs = |crew: &Crew| {
             // Rows that wait for memory, a checkpoint or another team are no work that this one is behind with.
             let is_holding_back = crew.admission.restraint(now) == Some(Restraint::Compute);
@@ -170,6 +171,9 @@ impl Leader {
         };
         let teams = Vec::from_iter(self.pacing_crews(now).map(costs));
         let interval = pacing::interval(&teams, shortest..=self.config.epoch_interval_max.max(shortest));
+        if interval != before {
+            tracing::debug!(?interval, ?teams, offered = ?self.sealer.demands(now), "the epoch interval has changed");
+        }
         self.crews.values_mut().for_each(|crew| crew.admission.interval = interval);
     }
 

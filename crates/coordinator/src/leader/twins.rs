@@ -88,7 +88,6 @@ impl Leader {
             needs_cover: twin.steering.is_handing_over()
                 || twin.steering.catch_up.is_some() && !trails(BEHIND)
                 || self.is_behind(now, twin, crew, BEHIND),
-            busiest: self.busiest(twin),
         });
         let is_alone = self.members_of(crew).count() == 1;
         let yardstick = twin.filter(|_| is_alone).and_then(|twin| self.members_of(twin).find_map(Known::yardstick));

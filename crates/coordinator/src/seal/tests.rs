@@ -257,6 +257,20 @@ fn key(hash: u32) -> Keys {
 }
 
 #[test]
+fn the_offered_load_counts_the_rows_that_are_held_back() {
+    let mut bench = Bench::with_table();
+    for ticket in 0..2000 {
+        bench.now += Duration::from_millis(10);
+        bench.write(ticket, Keys::All, None);
+    }
+    let Demand { rows_per_second, waiting_rows, waited } = bench.sealer.demands(bench.now)[&TABLE];
+    assert_eq!((rows_per_second.round(), waiting_rows, waited.as_millis()), (100.0, 2000, 19_990));
+    bench.judge();
+    let later = bench.sealer.demands(bench.now + Duration::from_secs(30))[&TABLE];
+    assert_eq!((later.rows_per_second.round(), later.waiting_rows), (0.0, 0));
+}
+
+#[test]
 fn concurrent_writes_lost_no_more_since_only_the_first_writer_of_a_key_applies() {
     let mut bench = Bench::with_table();
     for (ticket, hash) in [(1, 7), (2, 7), (3, 8)] {

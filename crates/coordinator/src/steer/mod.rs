@@ -102,8 +102,6 @@ pub struct OtherTwin {
     pub is_moving: bool,
     /// It is pausing, recovering or behind, so results depend on this replica.
     pub needs_cover: bool,
-    /// The share of the time that its busiest member spends computing.
-    pub busiest: f32,
 }
 
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
