@@ -261,7 +261,7 @@ fn the_offered_load_counts_the_rows_that_are_held_back() {
     let mut bench = Bench::with_table();
     for ticket in 0..2000 {
         bench.now += Duration::from_millis(10);
-        bench.write(ticket, Keys::All, None);
+        bench.write(ticket, Keys::Any, None);
     }
     let Demand { rows_per_second, waiting_rows, waited } = bench.sealer.demands(bench.now)[&TABLE];
     assert_eq!((rows_per_second.round(), waiting_rows, waited.as_millis()), (100.0, 2000, 19_990));
