@@ -11,8 +11,8 @@ use std::time::Duration;
 
 /// Rows that are waiting count as load, as if they had to be worked off within this many seconds.
 const CATCH_UP_SECONDS: f64 = 3.0;
-/// So many intervals are compared, each the same factor longer than the last.
-const CANDIDATES: u8 = 16;
+/// The intervals that are compared lead from the shortest to the longest in so many steps, which grow.
+const STEPS: u32 = 20;
 
 /// What epochs cost one team under its present load. Times are in seconds, and work is that of its busiest member.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,15 +42,12 @@ impl Costs {
 /// keep up at any, it is the longest, at which a row costs least.
 pub fn interval(teams: &[Costs], allowed: RangeInclusive<Duration>) -> Duration {
     let (shortest, longest) = allowed.into_inner();
-    let ratio = longest.div_duration_f64(shortest.max(Duration::from_millis(1)));
-    let candidate = |step| longest.div_f64(ratio.powf(f64::from(step) / f64::from(CANDIDATES))).max(shortest);
+    let candidate = |step: u32| shortest + (longest - shortest) / STEPS.pow(2) * step.pow(2);
     let lag = |interval: &Duration| {
         let seconds = interval.as_secs_f64();
         teams.iter().map(|team| team.lag(seconds)).fold(seconds, f64::max)
     };
-    let candidates = (1..CANDIDATES).map(candidate).filter(|_| longest > shortest);
-    let longest_first = [longest].into_iter().chain(candidates).chain([shortest]);
-    longest_first.min_by(|a, b| lag(a).total_cmp(&lag(b))).expect("there are candidates")
+    (0..=STEPS).rev().map(candidate).min_by(|a, b| lag(a).total_cmp(&lag(b))).expect("there are candidates")
 }
 
 #[cfg(test)]

@@ -265,7 +265,7 @@ fn the_offered_load_counts_the_rows_that_are_held_back() {
     }
     let Demand { rows_per_second, waiting_rows, waited } = bench.sealer.demands(bench.now)[&TABLE];
     assert_eq!((rows_per_second.round(), waiting_rows, waited.as_millis()), (100.0, 2000, 19_990));
-    bench.judge();
+    bench.seal(Timestamp(0));
     let later = bench.sealer.demands(bench.now + Duration::from_secs(30))[&TABLE];
     assert_eq!((later.rows_per_second.round(), later.waiting_rows), (0.0, 0));
 }
