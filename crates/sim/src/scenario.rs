@@ -88,7 +88,7 @@ impl Scenario {
         let workers = workers.unwrap_or(drawn);
         let share = dice.pick(&[0.15, 0.4, 1.0]);
         let routing = dice.pick(&Routing::ALL);
-        Scenario {
+        let scenario = Scenario {
             coordinators: dice.within(1..=3),
             workers,
             gateways: dice.within(1..=3),
@@ -128,7 +128,10 @@ impl Scenario {
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
             checkpoint_stretch: [1, 1, 3][workers % 3],
             hasty_collector: dice.chance(0.7),
-        }
+        };
+        // This draw is spare. Without it, every seed that a test names would have another run.
+        dice.pick(&[(); 3]);
+        scenario
     }
 
     /// Where the clocks agree, this host's is a day ahead. It is one of the first few, which are mostly coordinators.
