@@ -53,7 +53,7 @@ impl Config {
             address,
             epoch_interval: Duration::from_millis(100),
             seals_early: true,
-            epoch_interval_max: Duration::from_millis(500),
+            epoch_interval_max: Duration::from_secs_f64(crate::knob!("K_MAX", 0.5)),
             checkpoint_interval: Duration::from_secs(1),
             checkpoint_interval_max: Duration::from_secs(5),
             failure_timeout: Duration::from_secs(1),

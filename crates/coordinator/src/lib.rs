@@ -25,3 +25,6 @@ pub use log::{
     restore, restore_found, set_time, unless_failing,
 };
 pub use node::run;
+
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::OnceLock<f64> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} }

@@ -114,6 +114,7 @@ fn main() -> ExitCode {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let failed = match &flags {
+        _ if std::env::var("FLOOD").is_ok() => flags.count as usize - flags.run(|seed, _| freshet_sim::run_with_flood(seed)).len(),
         Flags { costs: true, .. } => loads(&flags),
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),

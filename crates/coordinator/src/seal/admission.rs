@@ -282,7 +282,7 @@ impl Admission {
         let proven = self.row_cost.as_ref().map_or(f64::INFINITY, RowCost::rows_per_second);
         self.window = rate.max(proven.clamp(MEMBER_ROWS_MIN * members, self.floor * members));
         self.table_share_min = MEMBER_ROWS_MIN * members / self.window;
-        self.flood_rows = self.epoch_rows().min(MEMBER_ROWS_PRESUMED * members);
+        self.flood_rows = crate::knob!("K_FLOOD", 1.0) * self.epoch_rows().min(MEMBER_ROWS_PRESUMED * members);
     }
 
     /// Adds the epochs up to `computed` to [`Admission::table_rows`].
@@ -337,7 +337,7 @@ impl Admission {
     }
 
     fn epoch_rows(&self) -> f64 {
-        self.window * (self.interval.as_secs_f64() * EPOCH_INTERVALS).clamp(EPOCH_SHARE, EPOCH_SECONDS_MAX)
+        self.window * (self.interval.as_secs_f64() * crate::knob!("K_FULL", 1.25)).clamp(EPOCH_SHARE, EPOCH_SECONDS_MAX)
     }
 
     /// If even the busiest worker works only for a share of the time, epochs wait for the rest of it: for reads, barriers
@@ -348,7 +348,7 @@ impl Admission {
         let elapsed = elapsed.max(LULL.as_secs_f64());
         let in_flight =
             rows / elapsed * (elapsed / seconds.max(SECONDS_MIN)).powi(2).min(BACKLOG_AGE_MAX.as_secs_f64());
-        self.window.max(2.0 * self.epoch_rows()).max(in_flight)
+        self.window.max(crate::knob!("K_DEPTH", 2.0) * self.epoch_rows()).max(in_flight)
     }
 
     /// The rows of the epochs that would be finished if `computed` were.
@@ -376,7 +376,7 @@ impl Admission {
         let backlog_bytes: u64 = self.backlog().map(|admitted| admitted.bytes).sum();
         if self.backlog_rows() as f64 >= self.backlog_rows_max()
             || backlog_bytes / BACKLOG_EPOCHS_BY_BYTES >= self.bytes_that_fit()
-            || self.backlog_age(now) > BACKLOG_AGE_MAX
+            || self.backlog_age(now).as_secs_f64() > crate::knob!("K_AGE", 3.0)
         {
             Some(Restraint::Compute)
         } else if self.unsaved_rows() as f64 >= self.unsaved_limit.rows_max() {

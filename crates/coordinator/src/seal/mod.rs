@@ -329,6 +329,7 @@ impl Sealer {
         let wanted = room > 0 && has_input || !ledger.builds.is_empty() && open == 0;
         let is_full = room > 0 && has_input && has_memory && self.offered_rows() >= room;
         self.is_paused = !wanted && open.min(before.epoch.0 - self.default_computed.0) >= OPEN_EPOCHS_MAX;
+        let open = (open as f64 * 3.0 / crate::knob!("K_OPEN", 3.0)) as u64;
         let interval = match (wanted, open) {
             _ if self.is_paused => Duration::MAX,
             _ if is_full => self.epoch_interval,
