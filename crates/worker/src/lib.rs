@@ -27,11 +27,13 @@ mod peers;
 mod pipeline;
 mod questions;
 mod rates;
+mod relaying;
 mod seats;
 mod shelf;
 mod spilling;
 mod stages;
 mod store_probe;
+mod tails;
 #[cfg(test)]
 mod tests_of_holdings;
 mod thread;

@@ -13,6 +13,7 @@ mod moving;
 mod owed;
 mod parts;
 mod preloads;
+mod relays;
 mod replay;
 mod roster;
 mod shown;
@@ -52,6 +53,7 @@ use forking::Remedy;
 use moving::{Move, Preload};
 use owed::Verdict;
 use preloads::Preloads;
+use relays::Relays;
 use replay::ReplayCost;
 use shown::Shown;
 use successors::Successors;
@@ -132,6 +134,7 @@ pub struct Steering {
     store_lagged: Option<Instant>,
     preloads: Preloads,
     successors: Successors,
+    pub relays: Relays,
     suspects: BTreeSet<Name>,
     /// The joiners for which the team has stepped back since its last checkpoint. One that keeps failing gets no second turn.
     hurried: BTreeSet<Name>,
@@ -164,6 +167,7 @@ impl Steering {
             store_lagged: None,
             preloads: Preloads::new(term),
             successors: Successors::default(),
+            relays: Relays::default(),
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
@@ -239,7 +243,7 @@ impl Steering {
     /// What a worker that has just connected must be told about checkpoints and preloaded vnodes.
     pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &ReplicaLedger) {
         if let Some(save) = self.saving.filter(|_| member) {
-            self.roster.order(name, Order::Save(save));
+            self.roster.order(name, self.relays.repeat(save));
         }
         self.preloads.send(name, &mut self.roster, ledger.checkpoint);
     }
@@ -262,6 +266,7 @@ impl Steering {
         if !ledger.id.team.is_fork() {
             slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
         }
+        self.settle_relay(now, ledger, admission.computed());
         let mut records = Vec::new();
         let checkpoint = self
             .saving
@@ -285,6 +290,11 @@ impl Steering {
         };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
+            Diagnosis::Restart { stops, .. }
+                if !stops.is_empty() && self.saves_before_stop(now, ledger, &checkpoint) =>
+            {
+                return records;
+            }
             Diagnosis::Restart { mut workers, mut stops, since } => {
                 if let Some(moving) = &self.moving {
                     moving.complete_with(now, &self.roster, ledger.members, &mut workers);
@@ -364,6 +374,7 @@ impl Steering {
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
         if members.can_continue(ledger.members, whole.catalog.version) {
             members.late_rows = checkpoint.late_rows;
+            self.resume(&mut members, ledger, &checkpoint);
         } else if checkpoint.within.is_some() {
             records.push(ReplicaRecord::Rewound);
         }
@@ -372,6 +383,7 @@ impl Steering {
             generation = %members.generation,
             members = members.workers.len(),
             checkpoint = %checkpoint.step(),
+            resumes = ?members.resume.map(|resume| resume.epoch.0),
             changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
             "new generation"
         );
@@ -568,7 +580,9 @@ impl Steering {
         let is_awaited = frees
             || ledger.state.held.awaits_checkpoint(ledger.checkpoint.epoch)
             || members().any(|known| known.vitals.has_news_for_sinks);
-        let has_news = admission.has_unsaved() || is_awaited;
+        let saved = self.relays.saved(ledger);
+        let last_save = self.relays.last_ordered().map_or(self.last_save, |relayed| relayed.max(self.last_save));
+        let has_news = admission.has_unsaved() || is_awaited || saved > ledger.checkpoint.epoch;
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
@@ -577,17 +591,18 @@ impl Steering {
         if admission.backlog_age(now) > LATE {
             self.successors.dismiss_joiners(&mut self.roster, ledger);
         }
-        let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
+        let unsaved_epochs = self.dispatched.0.saturating_sub(saved.0);
         // A split and a loan wait for a checkpoint that has the newest views whole.
         let can_wait = !is_awaited
             && ledger.checkpoint.built >= ledger.sealed().before_own_build(&ledger.id.team)
             && !self.is_rebalancing()
-            && now - self.last_save < self.config.checkpoint_interval_max
+            && now - last_save < self.config.checkpoint_interval_max
             && self.replay_cost.is_low(unsaved_epochs, admission.latency(), self.twin.is_some());
-        let due = now - self.last_save >= interval && !can_wait
-            || is_wanted
-            || admission.needs_checkpoint()
-            || self.is_handing_over();
+        let is_time = now - last_save >= interval && !can_wait;
+        if self.relay(now, ledger, admission, is_time, is_awaited || paused.is_some()) {
+            return;
+        }
+        let due = is_time || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
         // What does not fit may be rewrites that can wait, or what has been dropped since, and only a later checkpoint is
         // without that. One that is merely slow must go on, or frequent changes of the catalog would let none end.
         let is_superseded = |save: SaveOrder| {
@@ -615,6 +630,7 @@ impl Steering {
                     false => uploads.min(interval * 2 / 3),
                 },
             };
+            self.relay_before(now, ledger, save);
             (self.saving, self.last_save) = (Some(save), now);
             self.replay_cost.reset();
             for worker in &ledger.members.workers {
@@ -626,6 +642,7 @@ impl Steering {
     /// A checkpoint is in the log.
     pub fn committed(&mut self, now: Instant, ledger: &ReplicaLedger) {
         self.saving = None;
+        self.relays.committed();
         self.hurried.clear();
         for (name, part) in &ledger.newest_checkpoint().parts {
             self.roster.order(name, Order::Committed(*part));
@@ -642,6 +659,7 @@ impl Steering {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
         self.successors.restart(&mut self.roster, ledger);
+        self.relays = Relays::default();
         self.replay_cost.begin_generation(now);
         self.suspects.clear();
         for worker in ledger.members.workers.iter().filter(|_| self.doctor.warden.is_wary()) {
