@@ -1141,3 +1141,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
 - [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
 - [5240](5240-one-planner-places-the-work.md) One planner places the work
+- [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
