@@ -130,6 +130,7 @@ def stopped_table_drops_shown_alerts():
         cluster.commands["w1"] += ["--cache-size", "32MiB"]
         cluster.restart("w1")
         assert cluster.settles(60)
+        scene.come_and_go(1, 2, 3)
         batch = rig.wide_batch(first=100, n=7)
         sender, kept = rig.spawn(lambda: cluster.ask("POST", "/v1/tables/t/rows", batch, "text/csv", timeout=300)), 0
         while sender.is_alive():
