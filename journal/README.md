@@ -1116,6 +1116,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5163](5163-few-cases-repeat-a-test.md) Few cases repeat a test
 - [5190](5190-where-the-time-goes-on-300-cores.md) Where the time goes on 300 cores
 - [5191](5191-300-cores-with-shared-threads-and-the-planner.md) 300 cores with shared threads and the planner
+- [5192](5192-old-against-new-on-24-cores.md) Old against new on 24 cores
 - [5200](5200-any-thread-takes-any-task.md) Any thread takes any task
 - [5220](5220-the-interval-with-the-least-lag.md) The epochs' interval is the one with the least lag
 - [5221](5221-what-real-workers-add-to-the-engine.md) What real workers add to the engine's CPU time
