@@ -12,6 +12,7 @@ import itertools
 import json
 import os
 import socket
+import re
 import sys
 import time
 import urllib.error
@@ -388,7 +389,8 @@ def resuming():
             named = {name.replace(".q", f".q{last}_{after}"): value for name, value in interest.items()}
             status, body = call(ann, "/v1/fetch?" + urllib.parse.urlencode(named | {"after": after, "wait_ms": 0}))
             views = str([message.get("views") for message in body["messages"]])
-            assert status == 200 and not any(word in views for word in ["HIDDEN", "777", "778"]), (statement, after, body)
+            # A query's name has epochs, whose digits follow the clock.
+            assert status == 200 and not re.search(r"HIDDEN|(?<!\d)77[78](?!\d)", views), (statement, after, body)
 
         with ThreadPoolExecutor(32) as pool:
             list(pool.map(lambda pair: resume(*pair), itertools.product(range(max(1, first - 2), last + 1), interests)))
