@@ -42,3 +42,7 @@ An earlier run of `8af3d21d` on 24 workers of one, with other seeds and link-tim
 ## A check that raced
 `sink_gaps::stopped_table_drops_shown_alerts` failed once in a whole run, after it had found that the sink lacked nothing. It demands that the screen has shown an epoch before the stop, but left that to a subscriber that starts in the background just as the worker is restarted.
 With 48 runs at a time, it failed in 3 of 48 on `6e37a777`, each time with no shown epoch before the gap, and in none of 48 on the new build. It now makes and shows three alerts first, as its neighbours do, and passed 96 of 96 on each build.
+
+## Alerts that a sink did not send
+`unsent_events.smaller_pool_cannot_build_sinks_view` failed in one of five whole runs: the webhook never got the alerts 2 and 3. With 28 runs at a time, it failed in 1 of 14 on the new build and in none of 14 on `6e37a777`, which is too few to say whether the fault is new.
+The case resumes the sink until it has caught up, so we don't know whether the sink named those epochs. The cause is not found. The case is unchanged, and is now among the README's known issues.
