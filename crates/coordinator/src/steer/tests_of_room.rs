@@ -7,6 +7,7 @@ use freshet_protocol::team::Replica;
 use freshet_protocol::work::{BuildStep, Work};
 use freshet_protocol::{CatalogRef, Generation, Peer, Rank, TableId, TeamId, VNODES, ViewId};
 
+use super::saves::IDLE_CHECKPOINT_INTERVAL;
 use super::*;
 use crate::log::{Build, Entry, Ledger, Members, Record, ReplicaRecord};
 use crate::seal::Builder;
