@@ -1,4 +1,4 @@
-//! A worker's engine: a [`Crew`] of threads, and some [`Lane`]s, each with a fixed share of the vnodes.
+//! A worker's engine: a [`Crew`] that runs its tasks, and some [`Lane`]s, each with a fixed share of the vnodes.
 //!
 //! Lanes share nothing and meet only in the payloads, just as workers do. So neither their number nor the order of the
 //! threads' tasks leaves a trace in any answer.
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_operators::lane_of;
@@ -25,7 +25,7 @@ use freshet_protocol::{Epoch, ObjectKey, Stage, TeamId, ViewId, Vnode};
 
 use crate::blame::{LaneWatchdog, Limits};
 use crate::circuit::node_of;
-use crate::crew::{Crew, Need, Task, Urgency};
+use crate::crew::{Crew, Need, Pool, Task, Urgency};
 use crate::lane::{Lane, reading};
 use crate::lanes::{AllLanes, Lanes};
 use crate::lean_catalog::LeanCatalog;
@@ -53,17 +53,23 @@ pub struct Dataflow {
     lane_state_bytes: u64,
     /// As [`Engine::share_memory`].
     memory_share: f64,
-    /// As [`Engine::take_awaited_time`].
-    awaited: Duration,
     hotspot: Option<Hotspot>,
 }
 
 impl Dataflow {
-    /// `memory_budget` is in bytes, over all threads.
+    /// An engine by itself. With one thread, that is the caller's. `memory_budget` is in bytes, over all threads.
     pub fn new(threads: usize, memory_budget: u64) -> Self {
-        assert!(threads > 0, "a dataflow needs a thread");
+        if threads == 1 {
+            return Self::of(Crew::without_threads(1), 1, memory_budget);
+        }
+        Self::on(&Pool::new(threads, usize::MAX), TeamId::default(), memory_budget)
+    }
+
+    /// A team's engine, which shares the pool with the others of its process. A fork starts threads of the caller's priority.
+    pub fn on(pool: &Pool, team: TeamId, memory_budget: u64) -> Self {
+        let threads = pool.threads();
         let lanes = threads.min(FULL_LANES + threads.saturating_sub(FULL_LANES) / 2);
-        Self::of(Crew::new(threads, lanes), lanes, memory_budget)
+        Self::of(Crew::new(pool, lanes, team.is_fork()), lanes, memory_budget).in_team(team)
     }
 
     /// For tests: one thread runs the tasks of so many lanes, in an order that it draws from the seed.
@@ -82,7 +88,6 @@ impl Dataflow {
             meter: Meter::default(),
             lane_state_bytes: u64::MAX,
             memory_share: 1.0,
-            awaited: Duration::ZERO,
             hotspot: None,
         }
     }
@@ -184,16 +189,9 @@ impl Dataflow {
     }
 
     pub(crate) fn await_stage(&mut self, Started(outcome): Started) -> Result<Next, Halt> {
-        let (next, hotspot) = self.wait_for(&outcome).unwrap_or_else(|panic| resume_unwind(panic));
+        let (next, hotspot) = self.stages.crew.wait_for(&outcome).unwrap_or_else(|panic| resume_unwind(panic));
         self.hotspot = hotspot;
         next
-    }
-
-    fn wait_for<T>(&mut self, outcome: &Receiver<T>) -> T {
-        let began = self.stages.crew.has_pool().then(Instant::now);
-        let outcome = self.stages.crew.wait_for(outcome);
-        self.awaited += began.map_or(Duration::ZERO, |began| began.elapsed());
-        outcome
     }
 
     fn share_catalog(&mut self) {
@@ -220,16 +218,14 @@ impl Dataflow {
         for lanes in all.chunks(if is_swapping() { 1 } else { all.len() }) {
             let (tasks, outcomes): (Vec<_>, Vec<_>) = lanes.iter().copied().map(task_of).unzip();
             stages.crew.add(tasks);
-            results.extend(outcomes.iter().map(|outcome| self.wait_for(outcome)));
+            results.extend(outcomes.iter().map(|outcome| self.stages.crew.wait_for(outcome)));
         }
         results.into_iter().map(|result| result.unwrap_or_else(|panic| resume_unwind(panic))).collect()
     }
 
     /// Runs a task on all lanes at once, while no other task runs.
     fn pausing<T>(&mut self, task: impl FnOnce(&mut [Lane]) -> T) -> T {
-        let began = self.stages.crew.has_pool().then(Instant::now);
         let _pause = self.stages.crew.pause();
-        self.awaited += began.map_or(Duration::ZERO, |began| began.elapsed());
         task(&mut self.stages.lanes.lock_all())
     }
 
@@ -389,9 +385,7 @@ impl Engine for Dataflow {
         let outcomes = self.each(move |index, lane| {
             lane.load(&Vec::from_iter(loads.iter().filter(|load| is_for_lane(load, index, lanes))), threads)
         });
-        let helped = outcomes.into_iter().sum::<Result<Duration, Halt>>()?;
-        self.awaited += if self.stages.crew.has_pool() { Duration::ZERO } else { helped };
-        Ok(())
+        outcomes.into_iter().collect()
     }
 
     fn spill_most(&mut self, parts: Option<u64>) {
@@ -440,10 +434,6 @@ impl Engine for Dataflow {
         self.hotspot.take()
     }
 
-    fn take_awaited_time(&mut self) -> Duration {
-        std::mem::take(&mut self.awaited)
-    }
-
     fn take_loads(&mut self) -> Vec<VnodeLoad> {
         self.stages.lanes.iter().flat_map(|lane| lane.take_loads()).collect()
     }
@@ -481,6 +471,8 @@ impl Engine for Dataflow {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+    use freshet_protocol::engine::SharedThreads;
+
     use super::*;
     use crate::blame::thread_cpu_time;
 
@@ -488,14 +480,16 @@ mod tests {
     #[test]
     fn hot_key_is_slow() {
         const WORK: Duration = Duration::from_millis(50);
-        let mut engine = Dataflow::new(4, u64::MAX);
+        let pool = Pool::new(4, 0);
+        let mut engine = Dataflow::on(&pool, TeamId::default(), u64::MAX);
         engine.each(|index, _| {
             let began = thread_cpu_time();
             while index == 2 && thread_cpu_time() - began < WORK {}
         });
         engine.stages.crew.finish();
         let times = engine.concurrent_stages().unwrap().take_times();
-        assert!(times.cpu >= WORK && times.busy >= WORK && engine.take_awaited_time() > Duration::ZERO);
+        assert!(times.cpu >= WORK && times.busy >= WORK);
+        assert_eq!(pool.times().cpu, times.cpu, "only the tasks count, and not the thread that waits for them");
     }
 
     #[test]

@@ -8,6 +8,7 @@ use freshet_plan::NodeId;
 use freshet_protocol::{Owners, Rank, Vnode};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
+use crate::crew::waiting;
 use crate::lane::Lane;
 
 /// Most tasks that keep a lane locked end far sooner.
@@ -38,7 +39,10 @@ impl Lanes {
 
     /// Only the engine's own thread may hold more than one lane.
     pub fn lock(&self, lane: usize) -> MappedMutexGuard<'_, Lane> {
-        MutexGuard::map(self.cells[lane].lock(), |lane| lane.as_mut().expect("it was put back"))
+        let cell = &self.cells[lane];
+        MutexGuard::map(cell.try_lock().unwrap_or_else(|| waiting(|| cell.lock())), |lane| {
+            lane.as_mut().expect("it was put back")
+        })
     }
 
     /// Each in turn.

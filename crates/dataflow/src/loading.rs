@@ -1,14 +1,13 @@
 //! Brings vnodes into a lane. All results wait for that, so the machine's spare cores help to decode their sections.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::Vnode;
 use freshet_protocol::engine::{Halt, Load};
 use freshet_state::Decoded;
 
-use crate::blame::thread_cpu_time;
+use crate::crew::waiting;
 use crate::history::CheckedSections;
 use crate::lane::{Lane, split_sections};
 use crate::unfinished::changes::CopySizes;
@@ -23,34 +22,22 @@ pub fn threads_for_each(lanes: usize) -> usize {
     (std::thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX) / lanes).max(1)
 }
 
-/// Maps the items on this thread and some others, and returns the results in order. It adds the others' CPU time to `helped`.
+/// Maps the items on this thread and some others, and returns the results in order.
 ///
 /// The others end with the call. An idle thread of a pool would keep its allocator's pages, which nobody could fill again
 /// as the shards in them grow and move out.
-fn map_on_threads<'a, T: Sync, U: Send>(
-    threads: usize,
-    helped: &mut Duration,
-    items: &'a [T],
-    map: impl Fn(&'a T) -> U + Sync,
-) -> Vec<U> {
+fn map_on_threads<'a, T: Sync, U: Send>(threads: usize, items: &'a [T], map: impl Fn(&'a T) -> U + Sync) -> Vec<U> {
     let next = AtomicUsize::new(0);
     let work = || {
         let positions = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         Vec::from_iter(positions.map_while(|position| Some((position, map(items.get(position)?)))))
     };
     let mut results = std::thread::scope(|scope| {
-        let spawn = |_| {
-            std::thread::Builder::new()
-                .name("load".into())
-                .spawn_scoped(scope, move || (work(), thread_cpu_time()))
-                .ok()
-        };
+        let spawn = |_| std::thread::Builder::new().name("load".into()).spawn_scoped(scope, work).ok();
         let helpers: Vec<_> = (1..threads.min(items.len())).filter_map(spawn).collect();
         let mut results = work();
         for helper in helpers {
-            let (more, cpu_time) = helper.join().expect("decoding does not panic");
-            results.extend(more);
-            *helped += cpu_time;
+            results.extend(waiting(|| helper.join()).expect("decoding does not panic"));
         }
         results
     });
@@ -63,8 +50,7 @@ fn malformed(vnode: Vnode, reason: impl std::fmt::Display) -> Halt {
 }
 
 impl Lane {
-    /// Returns the CPU time of the other threads. Waiting for those is no sign of a slow processor.
-    pub fn load(&mut self, loads: &[&Load], threads: usize) -> Result<Duration, Halt> {
+    pub fn load(&mut self, loads: &[&Load], threads: usize) -> Result<(), Halt> {
         self.stirred = true;
         self.state.clear(&Vec::from_iter(loads.iter().filter(|load| load.fresh).map(|load| load.vnode)));
         let (owned, needed) = (&self.owned, &self.needed);
@@ -75,16 +61,14 @@ impl Lane {
         let parts = loads.iter().map(|load| Ok((*load, split_sections(load.vnode, &load.sections)?)));
         let parts = parts.collect::<Result<Vec<_>, Halt>>()?;
         let bytes: usize = loads.iter().flat_map(|load| &load.sections).map(Bytes::len).sum();
-        let mut helped = Duration::ZERO;
-        let decoded =
-            map_on_threads(threads.min(bytes / THREAD_BYTES_MIN), &mut helped, &parts, |(load, (state, history))| {
-                let is_wanted = |node| !is_owned(load.vnode) || needed.includes(node);
-                (Decoded::new(load.vnode, load.fresh, state, is_wanted), CheckedSections::new(history))
-            });
+        let decoded = map_on_threads(threads.min(bytes / THREAD_BYTES_MIN), &parts, |(load, (state, history))| {
+            let is_wanted = |node| !is_owned(load.vnode) || needed.includes(node);
+            (Decoded::new(load.vnode, load.fresh, state, is_wanted), CheckedSections::new(history))
+        });
         for (&&Load { vnode, fresh, .. }, (state, history)) in loads.iter().zip(decoded) {
             state.and_then(|state| self.state.install(state)).map_err(|error| malformed(vnode, error))?;
             self.history.load(vnode, fresh, history.map_err(|error| malformed(vnode, error))?);
         }
-        Ok(helped)
+        Ok(())
     }
 }

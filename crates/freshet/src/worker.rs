@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use freshet_dataflow::Dataflow;
+use freshet_dataflow::{Dataflow, Pool};
 use freshet_net::endpoint_address;
 use freshet_protocol::step::Fuel;
 use freshet_protocol::team::Replica;
 use freshet_protocol::{Address, Name};
 use freshet_store::Store;
-use freshet_worker::{ClosedEngines, ComputeThread, Config, DiskCache, Exit, Process};
+use freshet_worker::{ClosedEngines, ComputeThread, Config, DiskCache, Exit, Process, Speedometer};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tracing::Instrument;
@@ -28,6 +28,8 @@ use crate::process::stop_requested;
 const DISK_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// A fork's thread gets a quarter of a processor that another program wants too. The engine has it give way further to its own worker.
 const FORK_NICENESS: i32 = 5;
+/// Each spare thread has a heap too, and lets more work be under way at once.
+const BYTES_PER_SPARE_THREAD: u64 = 128 << 20;
 
 #[derive(clap::Args)]
 pub struct Flags {
@@ -84,16 +86,17 @@ pub async fn run(flags: Flags) -> Result<()> {
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
     let started_threads = threads_within(memory, threads);
+    let pool = Pool::new(started_threads.into(), (memory / BYTES_PER_SPARE_THREAD).max(1) as usize);
+    let speedometer = Speedometer::start(Arc::new(pool.clone()))?;
     let fuel = Fuel::of_thread(memory, started_threads);
     let (process, closed) = (Process::default(), ClosedEngines::default());
     let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
-        let mut engine = Dataflow::new(started_threads.into(), memory)
-            .in_team(replica.team.clone())
+        let mut engine = Dataflow::on(&pool, replica.team.clone(), memory)
             .supervised(flags.view_cpu_limit, overdraft)
             .swapping_if(freshet_allocator::Swap::is_in_use);
         engine.set_fuel(fuel);
         engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
-        let compute = ComputeThread::spawn(engine, Some(cache.clone()), closed.clone())?;
+        let compute = ComputeThread::spawn(engine, Some(cache.clone()), closed.clone(), speedometer.clone())?;
         let config = Config {
             replica: replica.clone(),
             cache: Some(cache),

@@ -220,9 +220,10 @@ pub struct Echo {
 pub struct Pace {
     /// The share of the time spent computing.
     pub busy: f32,
-    /// How many threads computed, on average over all the time. It is at least `busy`.
+    /// How many threads computed, on average over all the time. The seats of a process share its threads.
     pub busy_threads: f32,
-    /// The wall time that a fixed amount of work lately took, in any unit that all workers share.
+    /// The wall time that a fixed amount of work lately took, in any unit that all workers share. It is the
+    /// same for all seats of a process, unless this one is stuck.
     pub effort: f32,
 }
 

@@ -121,11 +121,6 @@ pub trait Engine: Send {
         None
     }
 
-    /// For how long the calling thread has waited since the last call for the engine's other threads, and not for a processor.
-    fn take_awaited_time(&mut self) -> Duration {
-        Duration::ZERO
-    }
-
     /// What each owned vnode has cost since the last call.
     fn take_loads(&mut self) -> Vec<VnodeLoad> {
         Vec::new()
@@ -136,7 +131,7 @@ pub trait Engine: Send {
         None
     }
 
-    /// If it has several threads, a handle by which stages run beside each other, and beside all other calls.
+    /// If it has a pool of threads, a handle by which stages run beside each other, and beside all other calls.
     fn concurrent_stages(&self) -> Option<Box<dyn ConcurrentStages>> {
         None
     }
@@ -167,7 +162,7 @@ pub trait ConcurrentStages: Send {
     fn resume(&mut self, epoch: Epoch, stage: Stage, payloads: LazyPayloads, end: StageEnd);
 
     /// Since the last call.
-    fn take_times(&mut self) -> ThreadTimes;
+    fn take_times(&mut self) -> EngineTimes;
 }
 
 pub type LazyPayloads = Box<dyn FnOnce() -> Vec<Bytes> + Send>;
@@ -175,14 +170,60 @@ pub type LazyPayloads = Box<dyn FnOnce() -> Vec<Bytes> + Send>;
 /// Takes a stage's outcome, and the operator that it spent the most time in. It is dropped uncalled if the engine panics.
 pub type StageEnd = Box<dyn FnOnce(Result<Next, Halt>, Option<Hotspot>) + Send>;
 
-/// What an engine's threads have done, but for the one that calls it.
+/// What the threads of the pool have done for one engine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineTimes {
+    /// For how long any of them had a task.
+    pub busy: Duration,
+    /// The sum over all of them. While spare ones are working too, each counts for less, so that all engines' sums fit the pool.
+    pub of_threads: Duration,
+    /// Of the tasks that have ended.
+    pub cpu: Duration,
+}
+
+/// The pool of threads that all engines of a process share.
+pub trait SharedThreads: Send + Sync {
+    /// Runs work that belongs to no engine, and takes a few milliseconds at most. It makes none of them count as busy.
+    fn run(&self, errand: Errand, work: Box<dyn FnOnce() + Send>);
+
+    /// Since they were started.
+    fn times(&self) -> ThreadTimes;
+}
+
+/// When some work gets its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    /// After the epochs that are open now.
+    Soon,
+    /// When a thread has nothing else to do.
+    WhenIdle,
+}
+
+/// What a process's [`SharedThreads`] have done.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadTimes {
     /// For how long any of them had a task.
     pub busy: Duration,
-    /// The sums over the tasks that have ended.
+    /// The sums over the tasks that have ended, without their waits for each other's locks.
     pub wall: Duration,
     pub cpu: Duration,
+    /// For how long they have waited for processors.
+    pub queued: Duration,
+    /// For how long spare ones have worked beside all others.
+    pub overlap: Duration,
+}
+
+impl ThreadTimes {
+    #[must_use]
+    pub fn since(self, earlier: ThreadTimes) -> ThreadTimes {
+        ThreadTimes {
+            busy: self.busy - earlier.busy,
+            wall: self.wall - earlier.wall,
+            cpu: self.cpu - earlier.cpu,
+            queued: self.queued.saturating_sub(earlier.queued),
+            overlap: self.overlap - earlier.overlap,
+        }
+    }
 }
 
 /// Watches an engine from outside, while it runs a stage of an epoch.

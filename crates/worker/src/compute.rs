@@ -1,7 +1,9 @@
+use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use freshet_protocol::control::{CpuQuota, Pace};
-use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection};
+use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, SharedThreads};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
@@ -25,6 +27,11 @@ pub trait Compute: Send {
         None
     }
 
+    /// The process's pool, if it has one.
+    fn shared_threads(&self) -> Option<Arc<dyn SharedThreads>> {
+        None
+    }
+
     /// Has a question answered beside the jobs, by a [`freshet_protocol::engine::ConcurrentReader`]. If no reply comes
     /// of it, the question needs a job.
     fn read_concurrently(&mut self, _question: &Question) -> Option<oneshot::Receiver<Reply>> {
@@ -34,10 +41,15 @@ pub trait Compute: Send {
     /// Since the last call.
     fn pace(&mut self) -> Pace;
 
-    /// After each call of [`Compute::pace`]: whether an epoch is open while the engine has little to do.
-    fn note_waiting(&mut self, _is_waiting: bool) {}
+    /// Called at each heartbeat at which an epoch is open.
+    fn note_open_epoch(&mut self) {}
 
-    /// The share of the time for which the engine's thread was lately found stopped, as by a limiter of CPU time.
+    /// For how long the process has at least been running since the last call, going by its CPU time.
+    fn take_time_run(&mut self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// The share of the time for which the process was lately found stopped, as by a limiter of CPU time.
     fn stopped_share(&self) -> f32 {
         0.0
     }

@@ -6,7 +6,7 @@
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
-use freshet_net::thread_cpu_time;
+use freshet_net::{process_cpu_time, thread_cpu_time};
 
 const SPIN: Duration = Duration::from_millis(15);
 const SPIN_INTERVAL: Duration = Duration::from_secs(2);
@@ -17,11 +17,11 @@ const VALID_FOR: Duration = Duration::from_secs(5);
 const STRETCH_USUAL_MAX: f32 = 8.0;
 const BACKOFF_MAX: f32 = 8.0;
 
-/// Wall time over CPU time.
+/// Wall time over CPU time, less what the process's other threads have taken meanwhile.
 pub fn spin() -> f32 {
-    let (wall, cpu) = (Instant::now(), thread_cpu_time());
+    let (wall, cpu, of_process) = (Instant::now(), thread_cpu_time(), process_cpu_time());
     while thread_cpu_time() - cpu < SPIN {}
-    wall.elapsed().div_duration_f32(thread_cpu_time() - cpu)
+    1.0 + wall.elapsed().saturating_sub(process_cpu_time() - of_process).div_duration_f32(thread_cpu_time() - cpu)
 }
 
 #[derive(Default)]

@@ -29,6 +29,7 @@ mod questions;
 mod rates;
 mod seats;
 mod shelf;
+mod speed;
 mod spilling;
 mod stages;
 mod store_probe;
@@ -49,6 +50,7 @@ pub use closed_engines::ClosedEngines;
 pub use compute::{Compute, Job};
 pub use node::{Exit, run};
 pub use seats::Process;
+pub use speed::Speedometer;
 pub use thread::ComputeThread;
 
 #[derive(Clone, Debug)]

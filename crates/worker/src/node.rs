@@ -45,8 +45,6 @@ const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 const LAST_WORDS: Duration = Duration::from_millis(30);
 /// After the process has stood still for this long, its waits for the store and the disk are counted afresh.
 const LONG_PAUSE: Duration = Duration::from_secs(1);
-/// A member that is less busy than this, while an epoch is open, is waiting for others.
-const WAITING_BUSY: f32 = 0.4;
 /// Writes that have failed for less than this are not reported.
 const REFUSAL_MIN: Duration = Duration::from_secs(2);
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
@@ -184,7 +182,8 @@ async fn work(
             () = &mut shutdown => worker.config.process.drain(),
             () = &mut next_tick => {
                 let now = Instant::now();
-                worker.tick(now, pulse.tick(now, worker.job.is_some() || !worker.stages.is_empty()));
+                let (is_computing, ran) = (worker.job.is_some() || !worker.stages.is_empty(), worker.compute.take_time_run());
+                worker.tick(now, pulse.tick(now, is_computing, ran));
                 if worker.member.is_none() && worker.config.replica.is_first() && worker.config.process.has_other_seats() {
                     pulse.relax(now);
                 }
@@ -454,7 +453,9 @@ impl Worker {
         let pace = self.compute.pace();
         let is_at_ease = housekeeping::is_at_ease(&self.config, pace.busy, self.vitals.resident_bytes);
         let is_idle = self.member.as_ref().is_none_or(|member| member.pipeline.is_idle());
-        self.compute.note_waiting(!is_idle && pace.busy < WAITING_BUSY);
+        if !is_idle {
+            self.compute.note_open_epoch();
+        }
         self.housekeeping.at_heartbeat(now, is_at_ease, is_idle, &mut self.chores);
         self.note_cache();
         self.copies.note_busy(pace.busy);

@@ -1,59 +1,37 @@
-//! Runs the engine on a thread, and measures how fast that and the engine's other threads get on.
+//! Runs the engine's jobs on a thread, and measures how busy that and the engine's tasks keep the process.
 
-use std::hint::black_box;
-use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use freshet_net::{cpu_quota, process_cpu_time, process_usage, thread_cpu_time};
+use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
 use freshet_protocol::control::{CpuQuota, Pace};
-use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, Watchdog};
+use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, SharedThreads, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
 use tokio::sync::oneshot;
 
-use crate::crowding::{self, Crowding};
 use crate::lookup_thread::LookupThread;
-use crate::throttling::{Throttling, Times, queue_time, spin};
-use crate::{ClosedEngines, Compute, DiskCache, Job};
+use crate::speed::Speed;
+use crate::{ClosedEngines, Compute, DiskCache, Job, Speedometer};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A process that takes this share of its CPU quota has used it up.
-const QUOTA_USED_UP: f32 = 0.7;
-/// A thread that has waited this long for a processor between two probes may be on a crowded machine.
-const CROWDED_QUEUE_TIME: Duration = Duration::from_millis(1);
 /// Operators recurse over expressions, whose depth the binder limits.
 const STACK_BYTES: usize = 64 * 1024 * 1024;
 
 #[derive(Default)]
 struct Tally {
-    wall: Duration,
+    /// Of the jobs that have ended.
     cpu: Duration,
-    /// The same since the last probe.
-    unprobed: Times,
-    /// For reads of sorted runs.
-    waited: Duration,
     /// When the running job began, or was last tallied.
     running: Option<Instant>,
     /// When the next job was submitted, until the thread takes it up.
     submitted: Option<Instant>,
     busy: Duration,
-    /// The CPU time that the last probe took.
-    probe: Duration,
-    /// As [`Compute::stopped_share`].
-    stopped_share: f32,
-    /// For a processor, between the last two probes.
-    queued: Duration,
 }
 
 impl Tally {
-    fn add(&mut self, wall: Duration, cpu: Duration) {
-        (self.wall, self.cpu) = (self.wall + wall, self.cpu + cpu);
-        (self.unprobed.wall, self.unprobed.cpu) = (self.unprobed.wall + wall, self.unprobed.cpu + cpu);
-    }
-
     fn begin(&mut self, now: Instant) {
         (self.running, self.submitted) = (Some(now), None);
     }
@@ -66,6 +44,10 @@ impl Tally {
     }
 }
 
+fn lock(tally: &Mutex<Tally>) -> MutexGuard<'_, Tally> {
+    tally.lock().expect("tallying can't panic")
+}
+
 pub struct ComputeThread {
     jobs: SyncSender<Job>,
     watchdog: Option<Box<dyn Watchdog>>,
@@ -75,22 +57,16 @@ pub struct ComputeThread {
     lookups: Option<LookupThread>,
     stages: Option<Box<dyn ConcurrentStages>>,
     tally: Arc<Mutex<Tally>>,
-    since: Instant,
-    /// Wall time over CPU time, of the latest jobs.
-    stretch: f32,
-    crowding: Crowding,
-    /// Of the whole process, at `since`.
+    speedometer: Speedometer,
+    /// As of `since`, and so is the CPU time of the whole process.
+    speed: Speed,
     process_cpu: Duration,
-    quota: Option<CpuQuota>,
+    since: Instant,
+    /// The CPU times of the calling thread and of the process, at the last call of [`Compute::take_time_run`].
+    ran: (Duration, Duration),
+    cores: u32,
     /// Waiting for its reads is no sign of a slow processor, and would hit the successors of a lost worker first.
     cache: Option<Arc<DiskCache>>,
-}
-
-/// A fixed amount of work. Jobs vary too much to compare two workers by, and a hot vnode must not look like slowness.
-fn probe() -> Duration {
-    let before = thread_cpu_time();
-    black_box((0..50_000u64).fold(1u64, |x, i| black_box(x ^ i).wrapping_mul(0x9E37_79B9_7F4A_7C15)));
-    thread_cpu_time() - before
 }
 
 impl ComputeThread {
@@ -99,6 +75,7 @@ impl ComputeThread {
         mut engine: impl Engine + 'static,
         cache: Option<Arc<DiskCache>>,
         closed: ClosedEngines,
+        speedometer: Speedometer,
     ) -> std::io::Result<ComputeThread> {
         let (watchdog, stages) = (engine.watchdog(), engine.concurrent_stages());
         let lookups = engine.concurrent_reader().map(LookupThread::spawn).transpose()?;
@@ -106,34 +83,14 @@ impl ComputeThread {
         let shared = Arc::new(Mutex::new(Tally::default()));
         let tally = Arc::clone(&shared);
         let thread = std::thread::Builder::new().name("engine".into()).stack_size(STACK_BYTES).spawn(move || {
-            let tally = || shared.lock().expect("tallying can't panic");
-            let mut next_probe = Instant::now();
-            let (mut throttling, mut queued) = (Throttling::default(), Duration::ZERO);
-            loop {
-                if Instant::now() >= next_probe {
-                    let earlier = std::mem::replace(&mut queued, queue_time().unwrap_or_default());
-                    let jobs =
-                        Times { queued: queued.saturating_sub(earlier), ..std::mem::take(&mut tally().unprobed) };
-                    tally().queued = jobs.queued;
-                    let stopped_share = throttling.measure(jobs, spin);
-                    tally().stopped_share = stopped_share;
-                    let took = probe();
-                    tally().probe = took;
-                    next_probe = Instant::now() + PROBE_INTERVAL;
-                }
-                let job = match queue.recv_timeout(PROBE_INTERVAL) {
-                    Ok(job) => job,
-                    Err(RecvTimeoutError::Timeout) => continue,
-                    Err(RecvTimeoutError::Disconnected) => return,
-                };
-                let (wall, cpu) = (Instant::now(), thread_cpu_time());
-                tally().begin(wall);
+            for job in queue {
+                let cpu = thread_cpu_time();
+                lock(&shared).begin(Instant::now());
                 job(&mut engine);
-                let mut tally = tally();
+                let mut tally = lock(&shared);
                 let untallied = tally.running.take().map(|since| since.elapsed());
                 tally.busy += untallied.unwrap_or_default();
-                // The threads that it has waited for are tallied by themselves.
-                tally.add(wall.elapsed().saturating_sub(engine.take_awaited_time()), thread_cpu_time() - cpu);
+                tally.cpu += thread_cpu_time() - cpu;
             }
         })?;
         Ok(ComputeThread {
@@ -144,11 +101,12 @@ impl ComputeThread {
             lookups,
             stages,
             tally,
-            since: Instant::now(),
-            stretch: 1.0,
-            crowding: Crowding::default(),
+            speed: speedometer.read(Duration::ZERO),
+            speedometer,
             process_cpu: process_cpu_time(),
-            quota: cpu_quota().map(|cores| CpuQuota { cores, is_used_up: false }),
+            since: Instant::now(),
+            ran: Default::default(),
+            cores: std::thread::available_parallelism()?.get() as u32,
             cache,
         })
     }
@@ -166,7 +124,7 @@ impl Drop for ComputeThread {
 
 impl Compute for ComputeThread {
     fn submit(&mut self, job: Job) {
-        self.tally.lock().expect("tallying can't panic").submitted = Some(Instant::now());
+        lock(&self.tally).submitted = Some(Instant::now());
         self.jobs.send(job).expect("the engine's thread outlives the worker");
     }
 
@@ -174,50 +132,51 @@ impl Compute for ComputeThread {
         self.stages.as_deref_mut().map(|stages| stages as _)
     }
 
+    fn shared_threads(&self) -> Option<Arc<dyn SharedThreads>> {
+        Some(self.speedometer.threads())
+    }
+
     fn read_concurrently(&mut self, question: &Question) -> Option<oneshot::Receiver<Reply>> {
         self.lookups.as_ref()?.ask(question)
     }
 
     fn pace(&mut self) -> Pace {
-        let now = Instant::now();
-        let mut tally = self.tally.lock().expect("tallying can't panic");
+        let (now, mut tally) = (Instant::now(), lock(&self.tally));
         let running = tally.take_running(self.since, now);
-        let others = self.stages.as_mut().map(|stages| stages.take_times()).unwrap_or_default();
-        tally.add(others.wall, others.cpu);
-        let busy = others.busy.max(std::mem::take(&mut tally.busy) + running.unwrap_or_default());
-        tally.waited += self.cache.as_ref().map(|cache| cache.take_waited()).unwrap_or_default();
-        let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
-        let before = std::mem::replace(&mut self.process_cpu, process_cpu_time());
+        let (of_jobs, jobs_cpu) = (std::mem::take(&mut tally.busy), std::mem::take(&mut tally.cpu));
+        let tasks = self.stages.as_mut().map(|stages| stages.take_times()).unwrap_or_default();
+        let for_disk = self.cache.as_ref().map(|cache| cache.take_waited()).unwrap_or_default();
         // Waiting for lookups is no sign of a slow processor. A hot key would get each of its owners removed in turn.
-        let wall = wall.saturating_sub(self.lookups.as_ref().map(LookupThread::take_cpu_time).unwrap_or_default());
-        if !cpu.is_zero() {
-            self.stretch = wall.saturating_sub(std::mem::take(&mut tally.waited)).max(cpu).div_duration_f32(cpu);
-        } else if let Some(running) = running.filter(|_| tally.waited.is_zero()) {
-            // No job has ended. This one is long, or its thread is stuck while the heartbeats go on.
-            self.stretch = running.div_duration_f32((self.process_cpu - before).max(running / 100)).max(1.0);
-        }
+        let for_lookups = self.lookups.as_ref().map(LookupThread::take_cpu_time).unwrap_or_default();
+        self.speed = self.speedometer.read(for_disk + for_lookups);
+        let before = std::mem::replace(&mut self.process_cpu, process_cpu_time());
         let window = now - std::mem::replace(&mut self.since, now);
-        if let Some(quota) = &mut self.quota {
-            quota.is_used_up = (self.process_cpu - before).div_duration_f32(window) > quota.cores * QUOTA_USED_UP;
+        let unfinished = running.unwrap_or_default().max(tasks.busy);
+        let mut stretch = self.speed.stretch_if_busy;
+        if (jobs_cpu + tasks.cpu + for_disk).is_zero() && unfinished > window / 2 {
+            // Nothing has ended. What is running is long, or its thread is stuck while the heartbeats go on.
+            stretch = unfinished.div_duration_f32((self.process_cpu - before).max(unfinished / 100)).max(1.0);
         }
-        // The more it has computed, the more its own jobs tell.
-        let busy = busy.div_duration_f32(window).min(1.0);
-        let stretch = self.stretch.max(self.crowding.stretch(now) * (1.0 - busy));
-        let busy_threads = (cpu.div_duration_f32(window) * self.stretch).max(busy);
-        Pace { busy, busy_threads, effort: stretch * tally.probe.as_secs_f32() * 1e6 }
+        let busy = tasks.busy.max(of_jobs + running.unwrap_or_default()).div_duration_f32(window).min(1.0);
+        let busy_threads = (tasks.of_threads + jobs_cpu.mul_f32(self.speed.stretch)).div_duration_f32(window);
+        Pace { busy, busy_threads, effort: stretch * self.speed.probe.as_secs_f32() * 1e6 }
     }
 
-    fn note_waiting(&mut self, is_waiting: bool) {
-        let is_crowded = self.tally.lock().expect("tallying can't panic").queued > CROWDED_QUEUE_TIME;
-        self.crowding.note(Instant::now(), is_waiting && is_crowded, crowding::spin);
+    fn note_open_epoch(&mut self) {
+        self.speedometer.note_open_epoch();
+    }
+
+    fn take_time_run(&mut self) -> Duration {
+        let (thread, process) = std::mem::replace(&mut self.ran, (thread_cpu_time(), process_cpu_time()));
+        self.ran.0.saturating_sub(thread).max((self.ran.1 - process) / self.cores)
     }
 
     fn stopped_share(&self) -> f32 {
-        self.tally.lock().expect("tallying can't panic").stopped_share
+        self.speed.stopped_share
     }
 
     fn cpu_quota(&self) -> Option<CpuQuota> {
-        self.quota
+        self.speed.quota
     }
 
     fn interrupt(&mut self) {

@@ -1,6 +1,6 @@
 //! Finds out whether the process is being stopped and continued too often for [`crate::vitals::Pulse`] to notice.
 //!
-//! The engine's thread spins for a moment. The time in which it neither ran nor waited for a processor is time in which
+//! A thread spins for a moment. The time in which it neither ran nor waited for a processor is time in which
 //! it was stopped. So a crowded machine does not count, and an idle worker can be measured as well as a busy one.
 
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ const CLEAN_SPINS: u32 = 10;
 const CROWDED_PER_SPIN: u32 = 3;
 
 /// For how long this thread has waited for a processor, if the kernel tells.
-pub fn queue_time() -> Option<Duration> {
+fn queue_time() -> Option<Duration> {
     let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     statistics.split(' ').nth(1)?.parse().ok().filter(|nanos| *nanos > 0).map(Duration::from_nanos)
 }

@@ -1,4 +1,5 @@
-//! Measures how much of the time the whole process stands still, by how late a frequent timer fires.
+//! Measures how much of the time the whole process stands still, by how late a frequent timer fires. Time in which its own
+//! work has kept the timer waiting is load, and does not count.
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ const JITTER: Duration = Duration::from_millis(5);
 
 pub struct Pulse {
     due: Instant,
+    last: Instant,
     watchful_until: Instant,
     since: Instant,
     frozen: Duration,
@@ -23,7 +25,7 @@ pub struct Pulse {
 
 impl Pulse {
     pub fn new(now: Instant) -> Pulse {
-        Pulse { due: now, watchful_until: now, since: now, frozen: Duration::ZERO }
+        Pulse { due: now, last: now, watchful_until: now, since: now, frozen: Duration::ZERO }
     }
 
     /// When the next tick should come.
@@ -32,10 +34,11 @@ impl Pulse {
     }
 
     /// Gives the time that was lost since the last tick. A running job is inspected at each tick, so it keeps them short.
-    pub fn tick(&mut self, now: Instant, is_job_running: bool) -> Duration {
+    /// The process `ran` at least so long since the last one.
+    pub fn tick(&mut self, now: Instant, is_job_running: bool, ran: Duration) -> Duration {
         let late = now.saturating_duration_since(self.due);
         let lost = if late > JITTER { late } else { Duration::ZERO };
-        self.frozen += lost;
+        self.frozen += lost.min((now - std::mem::replace(&mut self.last, now)).saturating_sub(ran));
         if late > TICK {
             self.watchful_until = now + WATCHFUL_FOR;
         }
@@ -56,5 +59,21 @@ impl Pulse {
     pub fn take_frozen(&mut self, now: Instant) -> f32 {
         let window = now - std::mem::replace(&mut self.since, now);
         std::mem::take(&mut self.frozen).div_duration_f32(window)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_that_is_too_busy_for_its_timer_does_not_stand_still() {
+        let frozen_share = |ran| {
+            let mut pulse = Pulse::new(Instant::now());
+            let late = pulse.due() + Duration::from_millis(100);
+            assert_eq!(pulse.tick(late, true, Duration::from_millis(ran)), Duration::from_millis(100));
+            pulse.take_frozen(late)
+        };
+        assert_eq!([0, 50, 100].map(frozen_share), [1.0, 0.5, 0.0]);
     }
 }

@@ -128,8 +128,6 @@ pub struct Probe {
     is_reviewing: AtomicBool,
     /// That thread is waiting for its [`turns::Turn`], so the time goes into another lane's work.
     is_waiting: AtomicBool,
-    /// For how long it has, since this was last taken.
-    waited_nanos: AtomicU64,
     /// It has locked a lane in which others are working, so it must not wait for any of them.
     is_in_the_way: AtomicBool,
     /// That thread has aborted, and sleeps for ever.
@@ -225,11 +223,6 @@ impl Probe {
         let result = task();
         self.is_in_the_way.store(false, Relaxed);
         result
-    }
-
-    /// Having waited for a turn is no sign of a slow processor.
-    pub fn take_waited_nanos(&self) -> u64 {
-        self.waited_nanos.swap(0, Relaxed)
     }
 
     /// From now on the work is for all outputs of this vertex. Returns what to [`Probe::restore`] afterwards.

@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use freshet_protocol::engine::Halt;
 
 use super::{Limits, Probe};
+use crate::crew::waiting;
 
 /// How often a lane that waits looks whether it may go on.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -31,11 +32,9 @@ impl Turn {
             } else if probe.is_in_the_way.load(Relaxed) {
                 break;
             }
-            let began = Instant::now();
             probe.is_waiting.store(true, Relaxed);
-            std::thread::sleep(POLL_INTERVAL);
+            waiting(|| std::thread::sleep(POLL_INTERVAL));
             probe.is_waiting.store(false, Relaxed);
-            probe.waited_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         }
         Ok(None)
     }
@@ -101,7 +100,6 @@ mod tests {
             drop(turn);
             assert!(is_seen_to_wait && probes[0].is_working());
         });
-        assert!(probes[1].take_waited_nanos() > 0 && probes[0].take_waited_nanos() == 0);
         assert!(probes[1].is_working());
     }
 

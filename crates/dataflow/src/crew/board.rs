@@ -1,9 +1,9 @@
-//! The tasks that wait for a thread, and what the running ones have claimed.
+//! One engine's tasks that wait for a thread, and what the running ones have claimed.
 //!
 //! Invariant: no two running tasks need the same thing. So a task never waits for another once it has begun.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::Epoch;
 use rand::rngs::SmallRng;
@@ -24,64 +24,99 @@ pub struct Urgency {
     pub nanos: Reverse<u64>,
 }
 
+/// A task's place among all those of its process. Brief ones go first, since they delay the others hardly at all.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub is_long: bool,
+    pub urgency: Urgency,
+    pub serial: u64,
+}
+
+/// What a running task has claimed.
+pub struct Ticket {
+    pub need: Need,
+    /// It has gone ahead of a more urgent one that waits for its whole lane.
+    has_passed: bool,
+}
+
 #[derive(Clone, Default)]
 struct Claims {
     tasks: usize,
+    /// Those of the tasks that [have passed](Ticket::has_passed) another.
+    passers: usize,
     is_whole: bool,
     taken: Vec<bool>,
-    /// The last search in which a task was waiting for the whole lane. Less urgent ones must not keep it waiting.
-    wanted_in: u64,
+    /// The tasks that wait for the whole lane.
+    wanted_by: BTreeSet<(Urgency, u64)>,
 }
 
 impl Claims {
     fn are_free(&self, claims: &[u32]) -> bool {
         !self.is_whole && !claims.iter().any(|claim| self.taken.get(*claim as usize) == Some(&true))
     }
+
+    fn is_wanted_before(&self, place: Place) -> bool {
+        self.wanted_by.first().is_some_and(|(urgency, _)| *urgency < place.urgency)
+    }
+
+    /// A task that waits for the whole lane keeps less urgent ones out. But brief ones may pass while it has to wait anyway.
+    fn lets_in(&self, place: Place) -> bool {
+        !self.is_wanted_before(place) || !place.is_long && self.tasks > self.passers
+    }
 }
 
 pub struct Board<T> {
-    waiting: BTreeMap<(Urgency, u64), (Need, T)>,
+    waiting: BTreeMap<Place, (Need, T)>,
     lanes: Vec<Claims>,
-    /// Counts the tasks and the searches.
-    serial: u64,
 }
 
 impl<T> Board<T> {
     pub fn new(lanes: usize) -> Self {
-        Self { waiting: BTreeMap::new(), lanes: vec![Claims::default(); lanes], serial: 0 }
+        Self { waiting: BTreeMap::new(), lanes: vec![Claims::default(); lanes] }
     }
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    pub fn add(&mut self, urgency: Urgency, need: Need, task: T) {
-        self.serial += 1;
-        self.waiting.insert((urgency, self.serial), (need, task));
+    pub fn add(&mut self, place: Place, need: Need, task: T) {
+        if let Need::Lane(lane) = need {
+            self.lanes[lane].wanted_by.insert((place.urgency, place.serial));
+        }
+        self.waiting.insert(place, (need, task));
     }
 
-    /// Takes the most urgent task that can run, or with `dice` any that can. If there is a `rival`, it must be of an older epoch.
-    /// Its need is claimed until it is [released](Self::release).
-    pub fn take(&mut self, rival: Option<Urgency>, dice: Option<&mut SmallRng>) -> Option<(Urgency, Need, T)> {
-        self.serial += 1;
-        let (lanes, search) = (&mut self.lanes, self.serial);
-        let mut is_free = |need: &Need| match need {
+    fn has_room_for(&self, need: &Need) -> bool {
+        match need {
             Need::Nothing => true,
-            Need::Part(lane, claims) => lanes[*lane].wanted_in != search && lanes[*lane].are_free(claims),
-            Need::Lane(lane) => {
-                lanes[*lane].wanted_in = if lanes[*lane].tasks > 0 { search } else { 0 };
-                lanes[*lane].tasks == 0
-            }
+            Need::Part(lane, claims) => self.lanes[*lane].are_free(claims),
+            Need::Lane(lane) => self.lanes[*lane].tasks == 0,
+        }
+    }
+
+    /// The first task that can run, among those at the head that are `wanted`.
+    pub fn first(&self, wanted: impl Fn(Place) -> bool) -> Option<Place> {
+        let can_run = |(place, (need, _)): &(&Place, &(Need, T))| {
+            !matches!(need, Need::Part(lane, _) if !self.lanes[*lane].lets_in(**place)) && self.has_room_for(need)
         };
-        let older = self.waiting.iter().take_while(|((it, _), _)| rival.is_none_or(|rival| it.epoch < rival.epoch));
-        let mut free = older.filter(|(_, (need, _))| is_free(need));
-        let (&key, _) = match dice {
-            Some(dice) => free.choose(dice),
-            None => free.next(),
-        }?;
-        let (need, task) = self.waiting.remove(&key)?;
-        self.mark(&need, true);
-        Some((key.0, need, task))
+        self.waiting.iter().take_while(|(place, _)| wanted(**place)).find(can_run).map(|(place, _)| *place)
+    }
+
+    /// Any task whose need is free.
+    pub fn draw(&self, dice: &mut SmallRng) -> Option<Place> {
+        self.waiting.iter().filter(|(_, (need, _))| self.has_room_for(need)).map(|(place, _)| *place).choose(dice)
+    }
+
+    /// Its need is claimed until it is [released](Self::release).
+    pub fn take(&mut self, place: Place) -> (Ticket, T) {
+        let (need, task) = self.waiting.remove(&place).expect("it was just found");
+        if let Need::Lane(lane) = need {
+            self.lanes[lane].wanted_by.remove(&(place.urgency, place.serial));
+        }
+        let has_passed = matches!(need, Need::Part(lane, _) if self.lanes[lane].is_wanted_before(place));
+        let ticket = Ticket { need, has_passed };
+        self.mark(&ticket, true);
+        (ticket, task)
     }
 
     /// Whether a task with these claims could run on a lane now.
@@ -89,14 +124,15 @@ impl<T> Board<T> {
         self.lanes[lane].are_free(claims)
     }
 
-    pub fn release(&mut self, need: &Need) {
-        self.mark(need, false);
+    pub fn release(&mut self, ticket: &Ticket) {
+        self.mark(ticket, false);
     }
 
-    fn mark(&mut self, need: &Need, is_taken: bool) {
+    fn mark(&mut self, Ticket { need, has_passed }: &Ticket, is_taken: bool) {
         let (Need::Part(lane, _) | Need::Lane(lane)) = need else { return };
-        let lane = &mut self.lanes[*lane];
-        lane.tasks = if is_taken { lane.tasks + 1 } else { lane.tasks - 1 };
+        let (lane, change) = (&mut self.lanes[*lane], if is_taken { 1 } else { -1 });
+        lane.tasks = lane.tasks.strict_add_signed(change);
+        lane.passers = lane.passers.strict_add_signed(change * isize::from(*has_passed));
         let Need::Part(_, claims) = need else {
             lane.is_whole = is_taken;
             return;
@@ -114,24 +150,48 @@ impl<T> Board<T> {
 mod tests {
     use super::*;
 
+    fn place(is_long: bool, number: u64) -> Place {
+        Place { is_long, urgency: Urgency { epoch: Some(Epoch(number)), nanos: Reverse(0) }, serial: number }
+    }
+
+    fn take_all(board: &mut Board<u64>) -> (Vec<Ticket>, Vec<u64>) {
+        std::iter::from_fn(|| board.first(|_| true).map(|place| board.take(place))).unzip()
+    }
+
     #[test]
     fn tasks_that_need_the_same_take_turns_and_none_starves_one_that_needs_a_whole_lane() {
-        let (mut board, urgency) = (Board::new(2), |epoch| Urgency { epoch: Some(Epoch(epoch)), nanos: Reverse(0) });
+        let mut board = Board::new(2);
         let needs = [
             Need::Part(0, vec![1, 2]),
             Need::Part(0, vec![2]),
             Need::Part(0, vec![3]),
             Need::Lane(0),
             Need::Part(0, vec![]),
+            Need::Part(1, vec![2]),
         ];
-        needs.into_iter().chain([Need::Part(1, vec![2])]).zip(0..).for_each(|(need, n)| board.add(urgency(n), need, n));
+        needs.into_iter().zip(0..).for_each(|(need, n)| board.add(place(true, n), need, n));
         let mut rounds = Vec::new();
         while !board.is_empty() {
-            let (needs, tasks): (Vec<_>, Vec<_>) =
-                std::iter::from_fn(|| board.take(None, None)).map(|(_, need, task)| (need, task)).unzip();
-            needs.iter().for_each(|need| board.release(need));
+            let (tickets, tasks) = take_all(&mut board);
+            tickets.iter().for_each(|ticket| board.release(ticket));
             rounds.push(tasks);
         }
         assert_eq!(rounds, [vec![0, 2, 5], vec![1], vec![3], vec![4]]);
+    }
+
+    #[test]
+    fn brief_tasks_pass_one_that_needs_a_whole_lane_only_while_it_waits_anyway() {
+        let mut board = Board::new(1);
+        board.add(place(true, 9), Need::Part(0, vec![1]), 9);
+        let (long, _) = take_all(&mut board);
+        board.add(place(true, 1), Need::Lane(0), 1);
+        board.add(place(false, 2), Need::Part(0, vec![2]), 2);
+        let (brief, passers) = take_all(&mut board);
+        assert_eq!(passers, [2]);
+        board.add(place(false, 3), Need::Part(0, vec![3]), 3);
+        board.release(&long[0]);
+        assert_eq!(take_all(&mut board).1, [0; 0]);
+        board.release(&brief[0]);
+        assert_eq!(take_all(&mut board).1, [1]);
     }
 }

@@ -1,38 +1,38 @@
-//! An engine's threads. Each takes the most urgent task on the [`board`] that can run, whatever its lane, stage or epoch.
+//! An engine's share of its process's [`Pool`] of threads. Each takes the most urgent task that can run, whatever its engine, lane,
+//! stage or epoch. The [`board`] says which can run, and the [`floor`] which are urgent.
 //!
-//! A long task can't be interrupted, and all other workers may be waiting for a short stage of an older epoch. So the pool has a few
-//! spare threads, which take such stages while the others are busy with later epochs. The system then shares the cores among them.
-//!
-//! With one thread there is no pool, and whoever waits for a task runs it. Tests can have it so with any number of lanes, and draw
+//! A pool may have no threads, and then whoever waits for a task runs it. Tests can have it so with any number of lanes, and draw
 //! the order of the tasks from a seed.
 
 mod board;
+mod floor;
+mod hands;
+mod pool;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::{Duration, Instant};
 
-use freshet_protocol::engine::ThreadTimes;
-use parking_lot::{Condvar, Mutex};
+use freshet_protocol::engine::EngineTimes;
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use self::board::Board;
 pub use self::board::{Need, Urgency};
-use crate::blame::{Probe, thread_cpu_time};
+use self::floor::ShiftId;
+pub use self::pool::{Pool, waiting};
+use crate::blame::Probe;
 
-/// Expressions and chains of stateless nodes are evaluated by recursion.
-const STACK_BYTES: usize = 64 << 20;
 /// Calls of operators are handed out in tasks of about this many nanoseconds. Taking one costs a few microseconds.
 const MORSEL_NANOS: u64 = 1_000_000;
-
-/// There is a spare thread for so many others.
-const THREADS_PER_SPARE: usize = 4;
+/// In place of a task's length. It is short, and others wait for it.
+pub const AT_ONCE: u64 = u64::MAX;
 
 /// It is given its thread's probe and its need, and returns the tasks that follow from it. It must not panic.
 type Work = Box<dyn FnOnce(&Arc<Probe>, &Need) -> Vec<Task> + Send>;
 
+/// Those that are added or returned together go before all others if their lengths add up to little.
 pub struct Task {
     pub urgency: Urgency,
     pub need: Need,
@@ -40,60 +40,44 @@ pub struct Task {
 }
 
 pub struct Crew {
-    pool: Option<ThreadPool>,
+    pool: Pool,
+    shift: ShiftId,
     /// Without the spare ones.
     pub threads: usize,
     /// One for each thread, spare or not.
     pub probes: Vec<Arc<Probe>>,
-    shift: Mutex<Shift>,
-    is_idle: Condvar,
+    dice: Option<Mutex<SmallRng>>,
 }
 
-struct Shift {
-    board: Board<Work>,
-    /// In order.
-    running: Vec<Urgency>,
-    is_paused: bool,
-    dice: Option<SmallRng>,
-    times: ThreadTimes,
-    /// What the spare threads have taken from the others. That is no sign of a slow processor.
-    overlap: Duration,
-    /// Up to when those two count the running tasks.
-    counted: Instant,
-}
-
-/// No task runs until this is dropped.
-pub struct Pause<'a>(&'a Arc<Crew>);
+/// None of its crew's tasks runs until this is dropped.
+pub struct Pause<'a>(&'a Crew);
 
 impl Crew {
-    pub fn new(threads: usize, lanes: usize) -> Self {
-        let all = if threads > 1 { threads + threads.div_ceil(THREADS_PER_SPARE) } else { 1 };
-        let pool = ThreadPoolBuilder::new().num_threads(all).stack_size(STACK_BYTES).thread_name(|_| "crew".into());
-        let (running, is_paused, dice, times, overlap) = Default::default();
-        let shift =
-            Shift { board: Board::new(lanes), running, is_paused, dice, times, overlap, counted: Instant::now() };
-        Self {
-            pool: (all > 1).then(|| pool.build().expect("threads can be started")),
-            threads,
-            probes: (0..all).map(|_| Arc::default()).collect(),
-            shift: shift.into(),
-            is_idle: Condvar::new(),
-        }
+    /// A fork gets threads of its own, which have the priority of the calling one.
+    pub fn new(pool: &Pool, lanes: usize, is_fork: bool) -> Self {
+        let own_hands = is_fork.then(|| Pool::start_hands(pool.threads()));
+        let (shift, probes) = pool.floor().open(lanes, own_hands);
+        Self { pool: pool.clone(), shift, threads: pool.threads(), probes, dice: None }
+    }
+
+    /// Whoever waits for a task runs it.
+    pub fn without_threads(lanes: usize) -> Self {
+        Self::new(&Pool::without_threads(), lanes, false)
     }
 
     /// One thread that draws the sizes and the order of its tasks.
     pub fn drawn(seed: u64, lanes: usize) -> Self {
-        let mut crew = Self::new(1, lanes);
-        crew.shift.get_mut().dice = Some(SmallRng::seed_from_u64(seed));
+        let mut crew = Self::without_threads(lanes);
+        crew.dice = Some(SmallRng::seed_from_u64(seed).into());
         crew
     }
 
     pub fn has_pool(&self) -> bool {
-        self.pool.is_some()
+        self.pool.has_threads()
     }
 
     pub fn divides_lanes(&self) -> bool {
-        self.has_pool() || self.shift.lock().dice.is_some()
+        self.has_pool() || self.dice.is_some()
     }
 
     /// How long a task should be. `None` if nothing is gained by dividing a lane's work.
@@ -102,27 +86,26 @@ impl Crew {
             return Some(MORSEL_NANOS);
         }
         // Lengths are measured, so only these two give the same tasks in every run.
-        self.shift.lock().dice.as_mut().map(|dice| if dice.random_bool(0.8) { 0 } else { u64::MAX })
+        self.dice.as_ref().map(|dice| if dice.lock().random_bool(0.8) { 0 } else { u64::MAX })
     }
 
-    pub fn add(self: &Arc<Self>, tasks: impl IntoIterator<Item = Task>) {
-        let mut shift = self.shift.lock();
-        shift.add(tasks);
-        let due = self.take_due(&mut shift);
-        drop(shift);
-        self.hand_out(due);
+    pub fn add(&self, tasks: impl IntoIterator<Item = Task>) {
+        let mut tasks = Vec::from_iter(tasks);
+        if self.dice.is_some() {
+            // A measured length must not decide what the dice mean.
+            tasks.iter_mut().for_each(|task| task.urgency.nanos.0 = 0);
+        }
+        self.pool.change(None, |floor| floor.add(self.shift, tasks));
     }
 
     /// If a thread is idle, one of these lanes on which it could run a task with these claims at once.
     pub fn idle_lane(&self, mut lanes: impl Iterator<Item = usize>, claims: &[u32]) -> Option<usize> {
-        let Shift { board, running, dice, is_paused, .. } = &mut *self.shift.lock();
-        match dice {
-            Some(dice) => lanes.find(|_| dice.random_bool(0.5)),
-            None if self.has_pool() && !*is_paused && running.len() < self.threads => {
-                lanes.find(|lane| board.is_free(*lane, claims))
-            }
-            None => None,
+        if let Some(dice) = &self.dice {
+            return lanes.find(|_| dice.lock().random_bool(0.5));
         }
+        let mut floor = self.pool.floor();
+        let (has_room, shift) = (self.has_pool() && floor.has_room(), floor.shift(self.shift));
+        lanes.find(|lane| has_room && !shift.is_paused && shift.board.is_free(*lane, claims))
     }
 
     /// Waits for what some task sends.
@@ -141,108 +124,46 @@ impl Crew {
     /// Waits until no task is left.
     pub fn finish(&self) {
         while !self.has_pool() && self.run_one() {}
-        self.is_idle.wait_while(&mut self.shift.lock(), |shift| !shift.running.is_empty() || !shift.board.is_empty());
+        self.pool.wait_while(|floor| floor.shift(self.shift).running > 0 || !floor.shift(self.shift).board.is_empty());
     }
 
     /// Waits for the running tasks.
-    pub fn pause(self: &Arc<Self>) -> Pause<'_> {
-        let mut shift = self.shift.lock();
-        shift.is_paused = true;
-        self.is_idle.wait_while(&mut shift, |shift| !shift.running.is_empty());
+    pub fn pause(&self) -> Pause<'_> {
+        self.pool.floor().shift(self.shift).is_paused = true;
+        self.pool.wait_while(|floor| floor.shift(self.shift).running > 0);
         Pause(self)
     }
 
-    pub fn take_times(&self) -> ThreadTimes {
-        let mut shift = self.shift.lock();
-        shift.count_time(self.threads);
-        let times = std::mem::take(&mut shift.times);
-        ThreadTimes { wall: times.wall.saturating_sub(std::mem::take(&mut shift.overlap)), ..times }
+    pub fn take_times(&self) -> EngineTimes {
+        let mut floor = self.pool.floor();
+        floor.count_time();
+        std::mem::take(&mut floor.shift(self.shift).times)
     }
 
     /// Without a pool: runs a task on this thread, if there is any.
     pub fn run_one(&self) -> bool {
         let taken = {
-            let Shift { board, dice, .. } = &mut *self.shift.lock();
-            board.take(None, dice.as_mut())
+            let mut floor = self.pool.floor();
+            let board = &mut floor.shift(self.shift).board;
+            let place = self.dice.as_ref().map_or_else(|| board.first(|_| true), |dice| board.draw(&mut dice.lock()));
+            place.map(|place| board.take(place))
         };
-        let Some((_, need, work)) = taken else { return false };
-        let (followers, mut shift) = (work(&self.probes[0], &need), self.shift.lock());
-        shift.board.release(&need);
-        shift.add(followers);
+        let Some((ticket, work)) = taken else { return false };
+        let followers = work(&self.probes[0], &ticket.need);
+        self.pool.floor().shift(self.shift).board.release(&ticket);
+        self.add(followers);
         true
-    }
-
-    /// A task for each thread of the pool that has none, as far as there are any.
-    fn take_due(&self, shift: &mut Shift) -> Vec<(Urgency, Need, Work)> {
-        shift.count_time(self.threads);
-        let mut due = Vec::new();
-        while self.has_pool()
-            && !shift.is_paused
-            && shift.running.len() < self.probes.len()
-            && let Some(task) = shift.board.take(shift.running.get(self.threads - 1).copied(), None)
-        {
-            shift.running.insert(shift.running.partition_point(|it| *it < task.0), task.0);
-            due.push(task);
-        }
-        if shift.running.is_empty() {
-            self.is_idle.notify_all();
-        }
-        due
-    }
-
-    fn hand_out(self: &Arc<Self>, due: impl IntoIterator<Item = (Urgency, Need, Work)>) {
-        for task in due {
-            let crew = Arc::clone(self);
-            self.pool.as_ref().expect("only a pool is handed tasks").spawn(move || crew.work_on(task));
-        }
-    }
-
-    /// Runs a task on this thread of the pool, and then whatever is due.
-    fn work_on(self: &Arc<Self>, first: (Urgency, Need, Work)) {
-        let probe = &self.probes[rayon::current_thread_index().expect("this is a thread of the pool")];
-        let (mut next, mut since) = (Some(first), (Instant::now(), thread_cpu_time()));
-        while let Some((urgency, need, work)) = next {
-            let followers = work(probe, &need);
-            let (wall, cpu) = std::mem::replace(&mut since, (Instant::now(), thread_cpu_time()));
-            let mut shift = self.shift.lock();
-            shift.times.wall += (since.0 - wall).saturating_sub(Duration::from_nanos(probe.take_waited_nanos()));
-            shift.times.cpu += since.1 - cpu;
-            shift.count_time(self.threads);
-            let position = shift.running.partition_point(|it| *it < urgency);
-            shift.running.remove(position);
-            shift.board.release(&need);
-            shift.add(followers);
-            let mut due = self.take_due(&mut shift).into_iter();
-            drop(shift);
-            next = due.next();
-            self.hand_out(due);
-        }
     }
 }
 
-impl Shift {
-    fn add(&mut self, tasks: impl IntoIterator<Item = Task>) {
-        for Task { mut urgency, need, work } in tasks {
-            if self.dice.is_some() {
-                // A measured length must not decide what the dice mean.
-                urgency.nanos.0 = 0;
-            }
-            self.board.add(urgency, need, work);
-        }
-    }
-
-    /// To be called before the running tasks change.
-    fn count_time(&mut self, threads: usize) {
-        let now = Instant::now();
-        let passed = now - std::mem::replace(&mut self.counted, now);
-        self.times.busy += passed * u32::from(!self.running.is_empty());
-        self.overlap += passed * self.running.len().saturating_sub(threads) as u32;
+impl Drop for Crew {
+    fn drop(&mut self) {
+        let _shift = self.pool.floor().shifts.remove(&self.shift);
     }
 }
 
 impl Drop for Pause<'_> {
     fn drop(&mut self) {
-        self.0.shift.lock().is_paused = false;
-        self.0.add([]);
+        self.0.pool.change(None, |floor| floor.shift(self.0.shift).is_paused = false);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
-use freshet_protocol::engine::{ConcurrentStages, Halt, Layout, LazyPayloads, Next, StageEnd, ThreadTimes};
+use freshet_protocol::engine::{ConcurrentStages, EngineTimes, Halt, Layout, LazyPayloads, Next, StageEnd};
 use freshet_protocol::step::Step;
 use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::Work;
@@ -199,7 +199,7 @@ impl ConcurrentStages for StageHandle {
         self.0.resume(epoch, stage, payloads, unless_panicked(end));
     }
 
-    fn take_times(&mut self) -> ThreadTimes {
+    fn take_times(&mut self) -> EngineTimes {
         self.0.crew.take_times()
     }
 }

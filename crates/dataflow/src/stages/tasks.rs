@@ -21,13 +21,10 @@ use parking_lot::Mutex;
 use super::{End, Stages, dealing};
 use crate::blame::Probe;
 use crate::circuit::Circuit;
-use crate::crew::{Need, Task, Urgency};
+use crate::crew::{AT_ONCE, Need, Task, Urgency};
 use crate::lane::{Closed, Lane, reading};
 use crate::run::{Agenda, Call, Duty, Morsel, StageInput};
 use crate::source::Reading;
-
-/// In place of a task's length. It is short, and others wait for it.
-const AT_ONCE: u64 = u64::MAX;
 
 pub struct RunningStage {
     stages: Arc<Stages>,

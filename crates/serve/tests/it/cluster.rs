@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_client::{Client, Epoch, Status};
-use freshet_dataflow::Dataflow;
+use freshet_dataflow::{Dataflow, Pool};
 use freshet_gateway::Options;
 use freshet_net::{Clock, Network};
 use freshet_protocol::Address;
 use freshet_protocol::team::Replica;
 use freshet_store::Store;
-use freshet_worker::ComputeThread;
+use freshet_worker::{ComputeThread, Speedometer};
 use object_store::memory::InMemory;
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -64,7 +64,7 @@ impl Cluster {
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;
             let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
-            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None, Default::default()).unwrap();
+            let compute = compute();
             let worker = tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
             cluster.workers.push(worker.abort_handle());
             cluster.add_gateway(|_| {}).await;
@@ -96,7 +96,7 @@ impl Cluster {
         let mut config =
             freshet_worker::Config::new(pool.into(), relay.local_addr().unwrap().to_string().into(), 1, MEMORY);
         config.replica = Replica::first(pool);
-        let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None, Default::default()).unwrap();
+        let compute = compute();
         tokio::spawn(freshet_worker::run(config, self.store(), network, compute, pending()));
         tokio::spawn(async move {
             let mut connections = tokio::task::JoinSet::new();
@@ -235,6 +235,12 @@ pub async fn answer(request: reqwest::RequestBuilder) -> (u16, Value) {
     let body: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
     assert!(status == 200 || ["code", "message", "hint"].iter().all(|part| body["error"][part].is_string()), "{body}");
     (status, body)
+}
+
+fn compute() -> ComputeThread {
+    let pool = Pool::new(1, 1);
+    let engine = Dataflow::on(&pool, Default::default(), MEMORY);
+    ComputeThread::spawn(engine, None, Default::default(), Speedometer::start(Arc::new(pool)).unwrap()).unwrap()
 }
 
 async fn listen() -> (Network, Address) {
