@@ -1150,3 +1150,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5380](5380-testing-functions-versions-and-maps.md) Testing functions, versions and maps
 - [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
 - [5390](5390-unpacking-goes-by-the-unpacked-size.md) Unpacking goes by the unpacked size
+- [5480](5480-no-step-as-large-as-the-state.md) No step as large as the state

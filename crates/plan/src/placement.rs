@@ -29,8 +29,18 @@ const WIDTH_MAX: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Width(u16);
 
+impl Default for Width {
+    fn default() -> Self {
+        Self::SMALL
+    }
+}
+
 impl Width {
     pub const SMALL: Self = Self(1);
+
+    pub fn times(self) -> usize {
+        self.0.into()
+    }
 
     pub fn of_pool(threads: usize) -> Self {
         Self(1 << (threads / THREADS_PER_WIDTH).clamp(1, WIDTH_MAX).ilog2())

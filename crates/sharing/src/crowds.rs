@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::Fingerprint;
+use freshet_plan::{Fingerprint, Width};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rewrite {
@@ -19,6 +19,8 @@ pub enum Rewrite {
     KeepPins,
     /// Views that join the same two sources each get a join of their own if they look up other things beforehand.
     SeparateJoins,
+    /// A top-N without partitions has all its work on one vnode. Such top-Ns spread only once they outnumber a pool's threads.
+    WholeShortlist,
 }
 
 impl Rewrite {
@@ -27,11 +29,12 @@ impl Rewrite {
         Fingerprint(source.0 ^ self as u128)
     }
 
-    fn uses_max(self) -> usize {
+    fn uses_max(self, width: Width) -> usize {
         match self {
             Self::AggregateBeforeLookups => 4,
             Self::PruneAfterHaving => 4,
             Self::Shortlist => 32,
+            Self::WholeShortlist => 32 * width.times(),
             Self::KeepPins => 4,
             Self::SeparateJoins => 8,
         }
@@ -42,6 +45,8 @@ impl Rewrite {
 pub struct Crowds {
     /// As [`freshet_plan::Graph::crowded`].
     pub crowded: BTreeSet<Fingerprint>,
+    /// That of the pool.
+    pub width: Width,
     /// The distinct sources that each has made.
     uses: BTreeMap<(Rewrite, Fingerprint), BTreeSet<Fingerprint>>,
 }
@@ -62,7 +67,9 @@ impl Crowds {
         let before = self.crowded.len();
         let uses = std::mem::take(&mut self.uses).into_iter();
         for ((rewrite, source), made) in uses {
-            if made.len() > rewrite.uses_max() || rewrite == Rewrite::AggregateBeforeLookups && is_stored(source) {
+            if made.len() > rewrite.uses_max(self.width)
+                || rewrite == Rewrite::AggregateBeforeLookups && is_stored(source)
+            {
                 self.crowded.insert(rewrite.of(source));
             }
         }

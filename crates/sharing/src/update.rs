@@ -75,7 +75,7 @@ pub(crate) fn update_team(
         }
     };
 
-    let (mut change, mut narrows) = (Change::of(&old.graph, old.graph.next, new), false);
+    let (mut change, mut narrows) = (Change { width, ..Change::of(&old.graph, old.graph.next, new) }, false);
     if old.views.keys().any(|view| !new.views.contains_key(view)) || new.strategy != old.strategy {
         change.crowded.clear();
     }
@@ -162,6 +162,8 @@ struct Change {
     contents: BTreeMap<NodeId, Fingerprint>,
     kernel_ids: BTreeMap<NodeId, NodeId>,
     crowded: BTreeSet<Fingerprint>,
+    /// That of the pool, if the circuit is to be replanned.
+    width: Width,
     placed_as: BTreeMap<NodeId, freshet_plan::Placement>,
     next: NodeId,
 }
@@ -174,6 +176,7 @@ impl Change {
             placed_as: graph.placed_as.clone(),
             kernel_ids: BTreeMap::new(),
             crowded: graph.crowded.clone(),
+            width: Width::SMALL,
             next,
         }
     }
@@ -221,7 +224,7 @@ impl Change {
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !stopped.contains(id) && catalog.can_rebuild(plan));
         let replanned: Vec<ViewId> = replanned.map(|(id, _)| id).collect();
         let mut context = self.context(catalog);
-        context.crowds.crowded = std::mem::take(&mut self.crowded);
+        (context.crowds.crowded, context.crowds.width) = (std::mem::take(&mut self.crowded), self.width);
         let together = draft_of(catalog, &replanned, &mut context);
         self.crowded.clone_from(&context.crowds.crowded);
         let mut ids: HashMap<Fingerprint, NodeId> =

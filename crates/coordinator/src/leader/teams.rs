@@ -116,7 +116,7 @@ impl Leader {
             }
             builder.workers = if paces { ledger.members.workers.len() as u64 } else { 0 };
             builder.short_of_memory = paces && (admission.short_of_memory.is_some() || admission.needs_checkpoint());
-            builder.rows_that_fit = paces.then(|| admission.rows_that_fit() as u64);
+            builder.rows_that_fit = paces.then(|| admission.step_rows_that_fit() as u64);
             builder.bytes_that_fit = Some(admission.bytes_that_fit());
             builder.state_bytes = crew.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
         }

@@ -232,6 +232,11 @@ impl Admission {
         self.unsaved_limit.rows_max() * CHECKPOINT_SHARE
     }
 
+    /// The same for a step of a build.
+    pub fn step_rows_that_fit(&self) -> f64 {
+        self.rows_that_fit().max(self.unsaved_limit.rows_within_fixed_cost())
+    }
+
     /// The most bytes of input that one epoch should have, however few rows they are.
     pub fn bytes_that_fit(&self) -> u64 {
         self.unsaved_limit.allowance.map_or(u64::MAX, |bytes| bytes as u64)

@@ -42,6 +42,10 @@ pub struct UnsavedLimit {
     /// Over the recent checkpoints.
     rows: f64,
     pressure: f64,
+    /// The rows and the pressure of the last checkpoint that had rows.
+    last: Option<(f64, f64)>,
+    /// The pressure of a checkpoint however few its rows are, by a line through the last two that differed in size.
+    fixed_pressure: f64,
 }
 
 impl UnsavedLimit {
@@ -50,6 +54,12 @@ impl UnsavedLimit {
         if rows > 0 {
             self.rows = self.rows * MEMORY + rows as f64;
             self.pressure = self.pressure * MEMORY + pressure;
+            let latest = (rows as f64, pressure);
+            let earlier = self.last.replace(latest).unwrap_or(latest);
+            let [(few, of_few), (many, of_many)] = if earlier < latest { [earlier, latest] } else { [latest, earlier] };
+            if 2.0 * many > 3.0 * few {
+                self.fixed_pressure = of_few.min(of_many) - (of_many - of_few).max(0.0) * few / (many - few);
+            }
         }
     }
 
@@ -58,6 +68,16 @@ impl UnsavedLimit {
         if catalog != self.catalog {
             *self = UnsavedLimit { allowance: self.allowance, catalog, ..UnsavedLimit::default() };
         }
+    }
+
+    /// So many rows add no more to a checkpoint's memory than it takes anyway. They are at most twice those of the last one.
+    ///
+    /// Each step of a backfill of `rank()` changes all that has been built. Smaller steps then save no memory, and are only more.
+    pub fn rows_within_fixed_cost(&self) -> f64 {
+        let (Some((rows, pressure)), fixed @ f64::MIN_POSITIVE..) = (self.last, self.fixed_pressure) else {
+            return 0.0;
+        };
+        rows * fixed / (pressure - fixed).max(fixed / 2.0)
     }
 
     /// Infinite if rows change nothing.
@@ -71,6 +91,25 @@ impl UnsavedLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn forked_backfill_of_ranks_is_quadratic_no_more() {
+        // The steps of a build of 2M rows and their highest pressure, if so many rows, and so many earlier ones, fill the allowance.
+        let build = |rows_that_fill: f64, built_that_fill: f64| {
+            let (mut limit, mut built, mut pressures) = (UnsavedLimit::default(), 0.0, Vec::new());
+            let mut rows = ROWS_MIN;
+            while built < 2e6 {
+                pressures.push(rows / rows_that_fill + built / built_that_fill);
+                limit.observe(rows as u64, pressures[pressures.len() - 1]);
+                built += rows;
+                rows = (0.35 * limit.rows_max()).max(limit.rows_within_fixed_cost()).min(2.0 * rows);
+            }
+            (pressures.len(), pressures.into_iter().fold(0.0, f64::max))
+        };
+        let (steps, highest) = build(2e5, 1e5);
+        assert!(steps < 40 && highest < 2.0 * 2e6 / 1e5, "{steps} steps, and a pressure of {highest}");
+        assert!(build(2e5, f64::INFINITY).1 < 0.36);
+    }
 
     #[test]
     fn the_limit_follows_what_rows_lately_cost() {

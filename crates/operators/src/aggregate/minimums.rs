@@ -125,6 +125,43 @@ mod tests {
     }
 
     #[test]
+    fn a_large_heap_frees_its_waste_a_little_in_each_epoch() {
+        const WINDOW: u64 = 200;
+        const PACE: u64 = 1000;
+        let in_order = |number: u64| i128::from(number * 1000 + number * 7919 % 5000);
+        let scattered = |number: u64| i128::from(number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24);
+        for value in [in_order, scattered] as [fn(u64) -> i128; 2] {
+            let field = Field { descending: true, ..Field::row(Type::Numeric { precision: 38, scale: 0 }) };
+            let (mut state, mut old, mut model) = (State::default(), Written::default(), BTreeMap::new());
+            let (bag, pages) = (BagKey { group: Key::new(Vnode(0), b"key"), call: 0 }, Key::new(Vnode(0), b"key\0"));
+            for epoch in 1..6 * WINDOW {
+                let batch = |epoch, count| Vec::from_iter((0..PACE).map(|at| (value(epoch * PACE + at), count)));
+                let batches = [batch(epoch, 1), if epoch > WINDOW { batch(epoch - WINDOW, -1) } else { Vec::new() }];
+                for (value, count) in batches.concat() {
+                    *model.entry(value).or_insert(0) += count;
+                    if model[&value] == 0 {
+                        model.remove(&value);
+                    }
+                }
+                let parts = Vec::from_iter(batches.iter().filter(|it| !it.is_empty()).map(|it| part(field, it)));
+                let (tables, mut new) = (state.tables(NodeId(0), Epoch(epoch)), Written::default());
+                let [result, note] =
+                    [&old.shown, &old.hidden].map(|it| varint::take_bytes(&mut &it[..]).unwrap_or_default());
+                let slices = Vec::from_iter(parts.iter().map(Vec::as_slice));
+                Minimums::new(tables).update(bag, field, (result, note), &slices, &mut new);
+                assert_eq!(take_bytes(&mut &new.shown[..]), encoded(field, *model.last_key_value().unwrap().0));
+
+                let (index, mut written) = (tables.index(RANK_PAGES), 0);
+                index.changes_after(Epoch(epoch - 1), |_, _, page, _| written += page.len());
+                let (size, filed) = (index.rows(pages).size(), parts.concat().len());
+                assert!(written < 20 * filed + 100_000, "{written} bytes were written for {filed} in epoch {epoch}");
+                assert!(size < 3 * 6 * (WINDOW * PACE) as usize, "the pages have {size} bytes in epoch {epoch}");
+                old = new;
+            }
+        }
+    }
+
+    #[test]
     fn the_result_is_right_and_waste_is_freed_however_values_come_and_go() {
         for seed in 0..120 {
             let (mut random, mut state, mut old) =

@@ -13,20 +13,22 @@
 pub mod page;
 
 use foldhash::fast::FixedState;
+use freshet_limits::{interruption_point, note_stored_rows};
 use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::{Index, Key, compare};
 use hashbrown::HashMap;
 
 use self::page::{Page, write_entries};
 use crate::recycled;
+use crate::sizes::Size;
 
 /// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
 pub const SPARE_VALUES: usize = 8;
 
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
-/// Once the next check would be of more than this, changes are filed singly. Netting so much takes about 50 ms.
-const CHECKED_BYTES_MAX: usize = if cfg!(test) { 64 << 10 } else { 2 << 20 };
+/// Once the next check would be of more than this, changes are filed singly. Netting so much takes about 12 ms.
+const CHECKED_BYTES_MAX: Size = Size::new(if cfg!(test) { 64 << 10 } else { 512 << 10 });
 
 /// Netting the pages writes them to the journal twice more, so it has to make them this many times smaller.
 const COMPACTION_GAIN_MIN: usize = 3;
@@ -36,6 +38,9 @@ pub const NETTED_VALUES_MIN: usize = 64;
 
 /// A check looks at about so many bytes' worth of the values.
 const SAMPLE_BYTES: usize = 2048;
+
+/// To the supervisor, so many bytes of a page count as one stored row.
+const ROW_BYTES: usize = 16;
 
 pub type Entry<'a> = (&'a [u8], i64);
 
@@ -91,6 +96,7 @@ pub struct Update<'h, 'a, 'b> {
     /// As [`Head::pages`].
     pages: Option<(&'b [u8], usize)>,
     has_grown: bool,
+    filing: Filing,
 }
 
 impl<'b> Update<'_, '_, 'b> {
@@ -98,8 +104,11 @@ impl<'b> Update<'_, '_, 'b> {
         self.entries.extend(changes);
     }
 
-    /// Adds the changes of a page, without reading them.
+    /// Adds the changes of a listed page. Only a large heap reads them.
     pub fn file(&mut self, page: &'b [u8]) {
+        if self.filing == Filing::Singly {
+            return self.change(Page::read(page).listed().expect("the page is listed"));
+        }
         let least = Page::read(page).least;
         let (bound, _) = self.pages.get_or_insert((least, CHECKED_BYTES_MIN));
         *bound = least.min(*bound);
@@ -109,7 +118,7 @@ impl<'b> Update<'_, '_, 'b> {
 
     /// Writes the new head.
     pub fn close(self, wanted: usize, out: &mut Vec<u8>) {
-        let Self { heaps, key, entries: mut least, pages, has_grown } = self;
+        let Self { heaps, key, entries: mut least, pages, has_grown, filing } = self;
         let is_paged = |entry: &mut Entry| pages.is_some_and(|(bound, _)| compare(entry.0, bound).is_ge());
         let mut spilled: Vec<Entry> = least.extract_if(.., is_paged).collect();
         let kept = wanted.saturating_add(SPARE_VALUES);
@@ -128,8 +137,6 @@ impl<'b> Update<'_, '_, 'b> {
         } else {
             let mut head = heaps.page.clone();
             let mut check_at = pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
-            // Pages that came whole have to be netted in any case.
-            let filing = if check_at > CHECKED_BYTES_MAX && !has_grown { Filing::Singly } else { Filing::Together };
             if filing == Filing::Singly {
                 net(&mut spilled);
             } else if spilled.len() >= NETTED_VALUES_MIN {
@@ -156,7 +163,9 @@ impl<'a> Heaps<'a> {
 
     pub fn open<'h, 'b>(&'h mut self, key: Key<'h>, old: Head<'b>) -> Update<'h, 'a, 'b> {
         let entries = std::mem::take(&mut self.entries);
-        let mut update = Update { heaps: self, key, entries, pages: old.pages, has_grown: false };
+        let is_large = old.pages.is_some_and(|(_, check_at)| check_at > CHECKED_BYTES_MAX.get());
+        let filing = if is_large { Filing::Singly } else { Filing::Together };
+        let mut update = Update { heaps: self, key, entries, pages: old.pages, has_grown: false, filing };
         update.change(old.values());
         update
     }
@@ -166,6 +175,7 @@ impl<'a> Heaps<'a> {
             Filing::Together => page::write_all(entries, &mut self.page, |page| _ = self.pages.add(key, page, 1)),
             Filing::Singly => {
                 for (value, count) in entries {
+                    interruption_point();
                     page::write_single(value, &mut self.page);
                     self.pages.append(key, &self.page, *count);
                 }
@@ -177,6 +187,7 @@ impl<'a> Heaps<'a> {
     fn take_pages(&mut self, key: Key, pages: usize) -> Changes {
         let (taken, mut changes) = (self.pages.rows(key).iter().take(pages).collect::<Changes>(), Changes::default());
         for (page, copies) in taken.iter() {
+            note_stored_rows(page.len().div_ceil(ROW_BYTES));
             self.pages.add(key, page, -copies);
             Page::read(page).visit(|value, count| changes.push(value, count * copies));
         }
@@ -206,6 +217,7 @@ impl<'a> Heaps<'a> {
         let one_in = (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64;
         let mut picked = Changes::default();
         for (page, copies) in pages.iter() {
+            note_stored_rows(page.len().div_ceil(ROW_BYTES));
             Page::read(page).visit_sample(one_in, |value, count| picked.push(value, count * copies));
         }
         let mut sample: Vec<Entry> = picked.iter().collect();
@@ -302,6 +314,10 @@ mod tests {
 
     #[test]
     fn a_large_heap_is_never_rewritten_and_frees_what_cancels() {
+        [false, true].into_iter().for_each(slide_a_window);
+    }
+
+    fn slide_a_window(comes_in_pages: bool) {
         const BATCH: u32 = 1000;
         let (mut state, mut head, key) = (State::default(), Vec::new(), Key::new(Vnode(0), b"key"));
         let batch =
@@ -313,8 +329,17 @@ mod tests {
             let changes = Vec::from_iter(changes.flat_map(|(number, count)| batch(number).map(move |it| (it, count))));
             let step = Epoch(u64::from(epoch) + 1);
             let (mut heaps, old) = (Heaps::new(state.tables(NodeId(0), step).index(0)), std::mem::take(&mut head));
+            let (entries, mut pages) = (Vec::from_iter(changes.iter().map(|it| (&it.0[..], it.1))), Vec::new());
+            page::write_all(&entries, &mut Vec::new(), |page| pages.push(page.to_vec()));
             let mut update = heaps.open(key, Head::read(&old));
-            update.change(changes.iter().map(|(value, count)| (&value[..], *count)));
+            for page in &pages {
+                let is_behind = Head::read(&old).values().next().is_some_and(|it| it.0 < Page::read(page).least);
+                if comes_in_pages && is_behind {
+                    update.file(page);
+                } else {
+                    update.change(Page::read(page).listed().unwrap());
+                }
+            }
             update.close(1, &mut head);
 
             let least = (epoch.saturating_sub(29)..=epoch.min(99)).flat_map(batch).min();
@@ -322,7 +347,7 @@ mod tests {
             let mut written = 0;
             heaps.pages.changes_after(Epoch(epoch.into()), |_, _, page, _| written += page.len());
             // Only what was filed before the heap became large is ever read again.
-            assert!(epoch < 60 || written < 3 * CHECKED_BYTES_MAX, "{written} bytes in epoch {epoch}");
+            assert!(epoch < 60 || written < 3 * CHECKED_BYTES_MAX.get(), "{written} bytes in epoch {epoch}");
             assert!(least.is_some() || heaps.pages.rows(key).is_empty());
         }
     }

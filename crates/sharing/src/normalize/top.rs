@@ -4,8 +4,8 @@ use freshet_plan::{Counting, Expr, Ranking, SortKey, Task, TopN};
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
-use crate::predicates::or_null;
-use crate::sources::{Query, Source, columns_of};
+use crate::predicates::{is_pin, or_null};
+use crate::sources::{Query, Source, columns_of, fingerprint};
 
 /// Over how many vnodes a ranking's groups are spread. Each worker that has one passes its own first rows to the top-N.
 const RANKING_SALTS: u16 = 48;
@@ -23,14 +23,25 @@ impl Normalizer<'_> {
             }
             input.rows.source = pruned;
             input
-        } else if self.sources.context.crowds.allow(Rewrite::Shortlist, input.rows.source) {
-            let source = input.rows.source;
-            let shortlist = self.through(Task::Shortlist(top.clone()), input, false);
-            self.sources.context.crowds.count(Rewrite::Shortlist, source, shortlist.rows.source);
-            shortlist
         } else {
-            input
+            self.shortlist(top, input)
         }
+    }
+
+    /// The first rows of each of many lanes, unless the top-N is one of a crowd.
+    fn shortlist(&mut self, top: &TopN, input: Query) -> Query {
+        let source = input.rows.source;
+        let crowd = if top.partition.is_empty() {
+            // Those that each take one value's rows say nothing of the others' loads.
+            (Rewrite::WholeShortlist, fingerprint(&(source, input.rows.filter.iter().any(is_pin))))
+        } else {
+            (Rewrite::Shortlist, source)
+        };
+        let (crowds, task) = (&mut self.sources.context.crowds, Task::Shortlist(top.clone()));
+        let made = fingerprint(&(&task, &input));
+        crowds.count(Rewrite::Shortlist, source, made);
+        crowds.count(crowd.0, crowd.1, made);
+        if crowds.allow(crowd.0, crowd.1) { self.through(task, input, false) } else { input }
     }
 
     /// If the input is an aggregate, it can itself hold back most of its rows. It is then no use to other views.

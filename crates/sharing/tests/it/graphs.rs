@@ -327,3 +327,24 @@ fn a_narrower_join_is_a_replan_and_begins_only_while_no_pool_builds_a_view() {
         assert_eq!((&*starting, is_replan), expected, "{sql}");
     }
 }
+
+#[test]
+fn a_top_n_keeps_its_shortlist_beside_a_crowd_that_takes_few_rows() {
+    let view =
+        |name, filter| format!("CREATE MATERIALIZED VIEW {name} AS SELECT id FROM t {filter} ORDER BY x LIMIT 3;");
+    let panels: String = (0..40).map(|zone| view(format!("panel_{zone}"), format!("WHERE zone = {zone}"))).collect();
+    let sql =
+        format!("CREATE TABLE t (id INT PRIMARY KEY, zone INT, x INT); {panels} {}", view("v".into(), String::new()));
+    let shortlists = |pool_threads| {
+        let mut cluster = Cluster::new(1, "CREATE TABLE other (id INT)");
+        let defined = cluster.0.alter(|catalog| {
+            catalog.pools.teams.pool_workers.insert(freshet_protocol::DEFAULT_POOL.into(), pool_threads);
+            freshet_sql::define(catalog, &freshet_sql::parse(&sql)?)
+        });
+        defined.unwrap();
+        cluster.write("t", Insert, "1,7,30; 2,7,20; 3,8,10; 4,9,40");
+        assert_eq!([cluster.read("v"), cluster.read("panel_7")], ["1; 2; 3", "1; 2"]);
+        cluster.count(|task| matches!(task, Task::Shortlist(_)))
+    };
+    assert_eq!([shortlists(8), shortlists(300)], [1, 41]);
+}

@@ -6,8 +6,9 @@
 //! | bytes of a note | what |
 //! | --- | --- |
 //! | 1 | [`OF_RANKS`] |
-//! | 1 | the length of the head, and [`HAS_PAGES`] |
+//! | 1 | the length of the head, [`HAS_PAGES`] and [`IS_SWEPT`] |
 //! | only with pages | how many more bytes of pages may be filed before they are checked for waste |
+//! | only if it is swept | the rank that the [sweep](super::sweep) has come to |
 //! | the rest | one list, which starts from the group's result: the head, then the bound if there is one, and then the tail |
 //!
 //! A heap with one copy of one rank has an empty note, since that rank is the result.
@@ -16,7 +17,7 @@ use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::{Index, Key, Tables, append, append_all};
 
 use super::changes::net_by_hash;
-use super::{Entry, OF_RANKS, Ranks, list};
+use super::{Entry, OF_RANKS, Ranks, list, sweep};
 use crate::aggregate::bags::BagKey;
 use crate::counts;
 
@@ -35,6 +36,7 @@ const SAMPLE_BYTES: usize = 512;
 const COMPACTION_GAIN_MIN: usize = 2;
 
 const HAS_PAGES: u8 = 0x80;
+const IS_SWEPT: u8 = 0x40;
 
 /// Whether a note was written here, or is empty.
 #[inline]
@@ -52,6 +54,7 @@ pub struct RankHeaps<'a> {
     bound: Option<i64>,
     /// As a note has it, if the heap has pages.
     unchecked_bytes_left: Option<i64>,
+    swept_to: Option<i64>,
     /// The front of the new tail.
     tail: Vec<u8>,
 }
@@ -85,6 +88,7 @@ impl<'a> RankHeaps<'a> {
             spilled,
             bound,
             unchecked_bytes_left,
+            swept_to: None,
             tail,
         }
     }
@@ -147,16 +151,17 @@ impl<'a> RankHeaps<'a> {
     fn open<'b>(&mut self, least: Option<i64>, note: &'b [u8]) -> (&'b [u8], Tail<'b>) {
         self.entries.clear();
         self.spilled.clear();
-        (self.bound, self.unchecked_bytes_left) = (None, None);
+        (self.bound, self.unchecked_bytes_left, self.swept_to) = (None, None, None);
         let (Some(mut last), Some((&[_, header], mut rest))) = (least, note.split_first_chunk()) else {
             least.inspect(|rank| self.entries.push((*rank, 1)));
             return Default::default();
         };
         if header & HAS_PAGES != 0 {
             self.unchecked_bytes_left = varint::take_signed(&mut rest);
+            self.swept_to = if header & IS_SWEPT != 0 { varint::take_signed(&mut rest) } else { None };
         }
         let list = rest;
-        self.entries.extend((0..header & !HAS_PAGES).map(|_| {
+        self.entries.extend((0..header & !(HAS_PAGES | IS_SWEPT)).map(|_| {
             let entry = list::take(last, &mut rest);
             last = entry.0;
             entry
@@ -188,8 +193,13 @@ impl<'a> RankHeaps<'a> {
                 list.clear();
             }
         }
-        append(note, &[OF_RANKS, head_len | self.unchecked_bytes_left.map_or(0, |_| HAS_PAGES)]);
-        self.unchecked_bytes_left.inspect(|left| varint::put_signed(note, *left));
+        if let Some(left) = self.unchecked_bytes_left {
+            append(note, &[OF_RANKS, head_len | HAS_PAGES | self.swept_to.map_or(0, |_| IS_SWEPT)]);
+            varint::put_signed(note, left);
+            self.swept_to.inspect(|rank| varint::put_signed(note, *rank));
+        } else {
+            append(note, &[OF_RANKS, head_len]);
+        }
         match head {
             Some(head) => append(note, head),
             None => list::write(least, &self.entries, note),
@@ -273,13 +283,7 @@ impl<'a> RankHeaps<'a> {
             taken.iter().for_each(|(page, copies)| index.append(key, page, -copies));
         }
         self.unchecked_bytes_left = self.bound.and(self.unchecked_bytes_left);
-        if self.entries.len() > PAGE_VALUES_MAX {
-            // Often few are left to sort.
-            let len = net_by_hash(&mut self.entries);
-            self.entries.truncate(len);
-            self.entries.retain(|entry| entry.1 != 0);
-        }
-        net(&mut self.entries);
+        net_many(&mut self.entries);
     }
 
     /// Makes a new head from all entries, the tail and as many pages as that takes. What is left over goes to sorted pages.
@@ -305,9 +309,18 @@ impl<'a> RankHeaps<'a> {
     }
 
     /// Whether a sample of the ranks says that netting all pages would free much. It also sets the time of the next check.
+    ///
+    /// Pages that are too many to read in one epoch are swept instead.
     #[cold]
     fn check(&mut self, key: BagKey) -> bool {
         let (index, key) = self.pages.open(key);
+        if let Some(left) = &mut self.unchecked_bytes_left
+            && sweep::is_large(index.rows(key))
+        {
+            self.swept_to = sweep::advance(index, key, self.swept_to, left);
+            return false;
+        }
+        self.swept_to = None;
         let (pages, mut sample) = (index.rows(key), Vec::new());
         let (size, one_in) = (pages.size(), (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64);
         for (page, copies) in pages.iter() {
@@ -327,6 +340,16 @@ impl<'a> RankHeaps<'a> {
         self.unchecked_bytes_left = Some(CHECKED_BYTES_MIN + margin as i64);
         is_wasteful
     }
+}
+
+/// As [`net`], for entries of which few may be left to sort.
+pub fn net_many(entries: &mut Vec<Entry>) {
+    if entries.len() > PAGE_VALUES_MAX {
+        let len = net_by_hash(entries);
+        entries.truncate(len);
+        entries.retain(|entry| entry.1 != 0);
+    }
+    net(entries);
 }
 
 /// Sorts the entries, and adds up the counts of equal ranks.

@@ -1,0 +1,33 @@
+# 5480: No step as large as the state
+
+## The problem
+
+In every run on 300 cores, the top-N of Courier's `overdue_1` took 2 to 6 s in one stage and came to no interruption point. Its view was forked off, and a worker exited.
+We had guessed that the filter on `now()` was the cause. It was not. `engine_cost` showed the same stalls with 90 s of orders at 2M events a second, and worse ones in `zone_queue_7`, which has no `now()`. There were three causes.
+
+1. **The view had no shortlist.** Over 32 top-Ns read `orders`, and so many were taken to spread by themselves. Forty of them are panels of one zone or customer, and this one takes all late orders, on one vnode.
+2. **Its heap netted all its pages at once.** A large heap files its changes singly, so that it never has to. But a top-N without a shortlist gets pages, and those were exempt. They were netted whenever they had grown three to five times.
+3. **Neither the netting nor its check had an interruption point.**
+
+The heap of a `min` or `max` of numbers had the second fault too. Courier hides it, since its times have only 19,200 values in five minutes. With times in microseconds, one group of a large window has hundreds of millions.
+
+## What was built
+
+- **A top-N without partitions keeps its shortlist** until there are 32 like it for each unit of the pool's width, which is 512 on 300 cores. Those with an equality in their filter are counted apart from the others.
+- **A large heap of rows reads the pages that it gets**, and files their changes singly. It is large from 512 KiB on, and no longer from 2 MiB.
+- **A large heap of ranks is swept** in slices of 128 KiB, by two bytes for each that is filed. Filing ranks singly would take ten times the room. A slice is netted and filed again in order, and what overlaps the next slice is carried into it. So pages in order of time are sorted once, and scattered ones are merged in a few passes.
+- **A step of a backfill may have as many rows as add no more to a checkpoint's memory than its fixed part.** That part is found by a line through the last two checkpoints, as that of a step's time is. A step at most doubles, and producers' rows are admitted as before.
+
+Our first rule gave every top-N of a large pool a shortlist, also those with partitions. That of `customer_history` is partitioned by customer, and passed on all of its rows for 90 ms an epoch. Those keep the old rule.
+
+## Results
+
+These are the longest steps on one of 12 members, in ms, in epochs of 300 ms from second 60 to 90 of orders at 2M events a second. Each is one run on a busy machine, and the digests were equal. Before, they grew with the state.
+
+| Top-N | Before | After, with its shortlist |
+| --- | ---: | ---: |
+| `overdue_1` | 237 | 5 |
+| `zone_queue_7` | 442 | 4 |
+| `zone_queue_1` | 72 | under 3 |
+
+The case `forked_backfill_of_ranks_is_quadratic` took 33 CPU-seconds when its view was forked off, which includes the attempt before the fork, and 15 when it was not. It had not ended within three times the latter.
