@@ -22,6 +22,8 @@ pub struct Config {
     pub checkpoint_interval_max: Duration,
     /// Successors keep copies once a lost worker would leave each of the others' threads this much state to load.
     pub cold_bytes_max: u64,
+    /// Successors that keep copies get the changes directly for up to this long between two checkpoints, or for half as much work.
+    pub relayed_for: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
     /// The lag that even the smallest move is taken to cause, in seconds for a second. No move for the load comes before it
@@ -58,6 +60,7 @@ impl Config {
             checkpoint_interval: Duration::from_secs(1),
             checkpoint_interval_max: Duration::from_secs(5),
             cold_bytes_max: 16 << 20,
+            relayed_for: Duration::from_secs(30),
             failure_timeout: Duration::from_secs(1),
             move_lag: 1.0,
             twins_from_workers: Some(20),

@@ -357,6 +357,10 @@ impl Engine for Dataflow {
         Some(all)
     }
 
+    fn summation(&self) -> Option<freshet_protocol::engine::Summation> {
+        Some(crate::saving::sum_sections)
+    }
+
     fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {
         let sparse = sparse.clone();
         self.each(move |_, lane| lane.plan_merges(&sparse)).into_iter().flatten().collect()

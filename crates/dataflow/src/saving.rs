@@ -95,14 +95,21 @@ impl Lane {
         if !self.owned[0] {
             parts.remove(&Vnode::SHARED);
         }
-        let section = |(mut section, history): (Vec<u8>, Vec<u8>)| {
-            section.reserve_exact(history.len() + size_of::<u32>());
-            section.extend_from_slice(&history);
-            section.extend_from_slice(&u32::try_from(history.len()).expect("a vnode under 4 GiB").to_le_bytes());
-            section.into()
-        };
-        parts.into_iter().map(|(vnode, parts)| (vnode, section(parts))).collect()
+        parts.into_iter().map(|(vnode, (state, history))| (vnode, join(state, &history))).collect()
     }
+}
+
+fn join(mut section: Vec<u8>, history: &[u8]) -> Bytes {
+    section.reserve_exact(history.len() + size_of::<u32>());
+    section.extend_from_slice(history);
+    section.extend_from_slice(&u32::try_from(history.len()).expect("a vnode under 4 GiB").to_le_bytes());
+    section.into()
+}
+
+/// A [`freshet_protocol::engine::Summation`]. Recent changes are kept by epoch, so all of them stay.
+pub fn sum_sections(sections: &[Bytes]) -> Option<Bytes> {
+    let (state, history) = crate::lane::split_sections(Vnode(0), sections).ok()?;
+    Some(join(freshet_state::sum_sections(&state).ok()?, &history.concat()))
 }
 
 /// Makes the sections of a job of the state into the lane's.

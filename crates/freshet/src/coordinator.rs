@@ -78,6 +78,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         epoch_interval_max: flags.epoch_interval_max.unwrap_or(usual.epoch_interval_max),
         checkpoint_interval_max: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval_max),
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
+        relayed_for: flags.checkpoint_interval.map_or(usual.relayed_for, |_| Duration::ZERO),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
         twins_from_workers: flags.twins_from.or(usual.twins_from_workers).filter(|_| !flags.no_twins),
         forces_twins: flags.force_twins,

@@ -74,6 +74,7 @@ pub fn ledger(old: &old::log::Ledger) -> Result<Ledger> {
     // No generation outlasts an upgrade, and the next one gets a route of its own.
     tree.edit("Members", |members| members.take("routing").map(drop))?;
     tree.edit("Topology", |topology| topology.take("hops").map(drop))?;
+    tree.edit("Members", |members| members.add("resume", None::<()>))?;
     let mut ledger: Ledger = tree.into_type()?;
     // Views' digests count from the checkpoint on, so twins must begin from the same one. The leader opens each twin B anew.
     ledger.replicas.0.retain(|replica, _| replica.twin == Twin::A);

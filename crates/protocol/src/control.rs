@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::relay::{RelayOrder, Relayed, Resume};
 use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
@@ -62,6 +63,7 @@ pub struct Progress {
     /// Counted since the generation began.
     pub late_rows: u64,
     pub saved: Option<Saved>,
+    pub relayed: Option<Relayed>,
     /// The members have agreed to go no further than this step of an unfinished epoch until it is in a checkpoint.
     pub paused: Option<Step>,
     pub fault: Option<Fault>,
@@ -103,6 +105,8 @@ pub enum Fault {
     BrokenTable(TableId),
     /// It was given bytes that make no sense, and has thrown its state away.
     Malformed(String),
+    /// The generation can't resume, since nobody has sent it some of its vnodes' tails.
+    LacksTails,
 }
 
 impl Fault {
@@ -150,6 +154,8 @@ pub struct Vitals {
     pub essential_bytes: u64,
     /// The memory of its copies of others' vnodes. The figures above leave it out, since it is given up whenever it is needed.
     pub copy_bytes: u64,
+    /// The relays since the checkpoint take as much of that as they may.
+    pub has_long_tails: bool,
     /// The sorted runs on its local disk, mirrors included.
     pub disk_bytes: u64,
     /// What its part of the last checkpoint refers to in the store.
@@ -242,6 +248,11 @@ pub enum Order {
     RunInParts(Vec<Part>),
     /// Write your part of a checkpoint.
     Save(SaveOrder),
+    /// Write your part of a checkpoint at this epoch, which all have relayed, in place of any other. That needs no engine.
+    SaveRelayed(Epoch),
+    Relay(RelayOrder),
+    /// All members have relayed this epoch, so the next generation starts from there, or from the checkpoint with a reload.
+    Relayed(Epoch),
     /// The log has named this part of yours in a checkpoint.
     Committed(Extent),
     Host(Hosting),
@@ -305,11 +316,20 @@ pub struct Assignment {
     pub forked_for: Vec<crate::ViewId>,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
     pub checkpoint: Sources,
+    /// If it starts after that checkpoint. It comes with all members' addresses, by rank.
+    pub resume: Option<(Resume, Vec<Address>)>,
     /// Its own part of that checkpoint, if it wrote one.
     pub part: Option<Extent>,
     /// At the checkpoint.
     pub catalog: CatalogRef,
     pub built: CatalogVersion,
+}
+
+impl Assignment {
+    /// The step that the generation starts from.
+    pub fn start(&self) -> Step {
+        self.resume.as_ref().map_or(self.checkpoint.step, |(resume, _)| resume.epoch.into())
+    }
 }
 
 /// How the members reach each other.

@@ -30,6 +30,10 @@ use crate::{CatalogVersion, Epoch, ObjectKey, Owners, Rank, Stage, TableId, View
 /// latency in a replay. Joins rely on it to know when every worker has heard of a hot key.
 pub const BEGUN_EPOCHS_MAX: usize = 6;
 
+/// Gives a section that has the effect of these, which [`Engine::save`] gave for a vnode that was not whole. `None` if they make
+/// no sense.
+pub type Summation = fn(&[Bytes]) -> Option<Bytes>;
+
 pub trait Engine: Send {
     /// Starts a generation. Forgets all open epochs and undoes the finished ones after `layout.checkpoint`. Of the
     /// vnodes, only those in `keep` survive; any that is owned now but not kept starts empty.
@@ -72,6 +76,11 @@ pub trait Engine: Send {
     /// may come between two of these, but a restart, an adoption or another save gives it up.
     fn continue_save(&mut self) -> Option<Capture> {
         unreachable!("this engine saves at once")
+    }
+
+    /// How to make one section of a vnode's consecutive sections of changes, on any thread.
+    fn summation(&self) -> Option<Summation> {
+        None
     }
 
     /// The merges of owned vnodes' runs that are due. It is called again only when their changes have been adopted,

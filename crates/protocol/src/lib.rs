@@ -18,6 +18,7 @@ pub mod kept;
 mod numbering;
 mod objects;
 pub mod peer;
+pub mod relay;
 pub mod replay;
 pub mod results;
 pub mod row_filters;

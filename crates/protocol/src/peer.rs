@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Generation, Rank};
+use crate::relay::Delta;
+use crate::{Generation, Rank, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
@@ -23,4 +24,8 @@ pub enum Body {
     Ping,
     /// `frames` is how many the answerer has sent to the asker.
     Pong { frames: u64 },
+    /// Of a [relay](crate::relay), or in answer to the next. These two may go between any members, and may be lost.
+    Deltas(Vec<Delta>),
+    /// The generation resumes after its checkpoint, and the asker lacks the tails of these vnodes.
+    AskForTails(Vec<Vnode>),
 }

@@ -242,6 +242,7 @@ impl Scenario {
         let config = freshet_coordinator::Config {
             move_lag: if self.uneven { usual.move_lag / 1000.0 } else { usual.move_lag },
             cold_bytes_max: if self.checkpoint_stretch > 1 && self.gateways == 1 { usual.cold_bytes_max } else { 0 },
+            relayed_for: checkpoint_interval * if self.chain_links_max == 64 { 30 } else { 6 },
             forces_twins: self.early_twins && self.gateways > 1,
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),

@@ -41,6 +41,7 @@ mod shared;
 mod sorted;
 mod spill;
 mod state;
+mod summing;
 mod table;
 mod tree;
 
@@ -58,3 +59,4 @@ pub use record::Malformed;
 pub use shared::{ResidentTable, SharedTable};
 pub use spill::{Memory, Saving};
 pub use state::{SLOTS, State, Tables};
+pub use summing::sum_sections;

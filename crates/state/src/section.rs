@@ -37,9 +37,7 @@ impl Section {
     fn of(&mut self, table: TableName) -> &mut Vec<u8> {
         if self.table.replace(table) != Some(table) {
             self.bytes.reserve(std::mem::take(&mut self.expected));
-            self.bytes.push(tag::TABLE);
-            write_unsigned(&mut self.bytes, table.node().0.into());
-            self.bytes.extend([table.kind() as u8, table.slot()]);
+            write_name(&mut self.bytes, table);
         }
         &mut self.bytes
     }
@@ -205,6 +203,12 @@ fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
             }
         }
     }
+}
+
+pub(crate) fn write_name(out: &mut Vec<u8>, table: TableName) {
+    out.push(tag::TABLE);
+    write_unsigned(out, table.node().0.into());
+    out.extend([table.kind() as u8, table.slot()]);
 }
 
 fn read_name(input: &mut Reader) -> Option<TableName> {

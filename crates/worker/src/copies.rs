@@ -67,6 +67,8 @@ pub struct Copies {
     pub is_metered: bool,
     /// The share of the last second or two for which the engine was busy.
     busy: f32,
+    /// Whether the heritage is of the generation before, so that no copies are to be added.
+    is_frozen: bool,
     /// Whether the heritage is waiting for a round.
     is_new: bool,
 }
@@ -133,7 +135,7 @@ impl Copies {
         if let Some(Poll::Ready(read)) = self.reading.as_mut().map(|reading| reading.poll_unpin(cx)) {
             self.reading = None;
             let Some(heritage) = self.unless_failed(read) else { return Poll::Ready(None) };
-            (self.heritage, self.is_new) = (heritage, true);
+            (self.heritage, self.is_new, self.is_frozen) = (heritage, true, false);
             return Poll::Ready(Some(self.heritage.chains.values().flat_map(|it| &it.runs).copied().collect()));
         }
         if let Some(Poll::Ready(stocked)) = self.stocking.as_mut().map(|stocking| stocking.poll_unpin(cx)) {
@@ -174,9 +176,23 @@ impl Copies {
         !self.was_complete && (self.ordered.is_some() || self.reading.is_some() || !self.heritage.losses.is_empty())
     }
 
-    /// A generation begins. What is loaded or packed stays until its first order.
-    pub fn restart(&mut self, holdings: &Holdings) {
-        *self = Copies { loaded: holdings.preloads().collect(), busy: 1.0, ..Copies::default() };
+    /// A generation begins. What is loaded or packed stays until its first order. If it `resumes`, the copies first go on to
+    /// where it does, since only from there can they catch up by its first checkpoint.
+    pub fn restart(&mut self, holdings: &Holdings, resumes: bool) {
+        let heritage = if resumes { std::mem::take(&mut self.heritage) } else { Heritage::default() };
+        *self = Copies {
+            loaded: holdings.preloads().collect(),
+            heritage,
+            busy: 1.0,
+            is_new: resumes,
+            is_frozen: resumes,
+            ..Copies::default()
+        };
+    }
+
+    /// A relay has settled.
+    pub fn follow_relay(&mut self) {
+        self.is_new |= !self.heritage.chains.is_empty();
     }
 
     /// Makes way for the worker's own loader.
@@ -221,7 +237,7 @@ impl Worker {
         let new_bytes = (NEW_BYTES_PER_THREAD * threads) as f32 * if member.is_some() { spare } else { 1.0 };
         let mut room = Room {
             memory: (share(GROWING_PERCENT) - used).max(if must_shrink { i64::MIN } else { 0 }),
-            new_bytes: if may_grow { new_bytes as u64 } else { 0 },
+            new_bytes: if may_grow && !copies.is_frozen { new_bytes as u64 } else { 0 },
             packed_bytes: config.packed_bytes_per_thread * threads,
         };
         let Copies { heritage, loaded, hosted, .. } = copies;
@@ -231,8 +247,10 @@ impl Worker {
         if may_grow {
             copies.next_growth = Some(Instant::now() + ROUND);
         }
-        let behind = loaded.iter().filter(|it| !hosted.contains(it) && !holdings.is_at(**it, heritage.step));
-        let mut lacks = Vec::from_iter(behind.map(|it| holdings.lack(*it, heritage.chains[it].clone(), heritage.step)));
+        let upto = member.as_ref().map_or(heritage.step, |member| member.relaying.settled[0].max(heritage.step));
+        let behind = loaded.iter().filter(|it| !hosted.contains(it) && !holdings.is_at(**it, heritage.step, upto));
+        let lacks = behind.map(|it| holdings.lack(*it, heritage.chains[it].clone(), heritage.step, upto));
+        let mut lacks = Vec::from_iter(lacks.filter(|lack| !holdings.is_at(lack.vnode, lack.checkpoint, lack.upto)));
         lacks.sort_by_key(|lack| (lack.have.is_none(), lack.vnode.position()));
         let staying = loaded.union(hosted).copied().collect();
         copies.loader = Some(Loader::of_copies(shelf.clone(), heritage.step, lacks, &staying, holdings));

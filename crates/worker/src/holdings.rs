@@ -3,6 +3,8 @@
 //! A held vnode equals its chain, once the epochs that it has run since are undone. A chain has a section for every
 //! checkpoint since its first, so a copy that is no older than that catches up by the rest, and any other starts over.
 //!
+//! Between two checkpoints a vnode may stand at a relay, where it equals its chain and its [tail](crate::tails).
+//!
 //! The engine runs one job at a time. A vnode is entered or struck here only together with the job that does the same to
 //! the engine, and that job is the next to touch any vnode. So the engine holds whatever is listed here.
 
@@ -10,14 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::control::{Assignment, Saved, Sources};
 use freshet_protocol::index::Chain;
+use freshet_protocol::relay::Link;
 use freshet_protocol::step::Step;
 use freshet_protocol::{Epoch, Extent, ObjectKey, Vnode};
 
 use crate::checkpoint::{Adoption, Part, RecentSaves, Sweep, distinct_links};
+use crate::tails::Tails;
 
 struct Held {
     chain: Chain,
     /// The checkpoint that has this chain.
+    checkpoint: Step,
+    /// That, or a later relay.
     at: Step,
     owned: bool,
 }
@@ -29,11 +35,30 @@ pub struct Lack {
     pub chain: Chain,
     /// The checkpoint up to which the engine has its sections already, unless it is to start from nothing.
     pub have: Option<Epoch>,
+    /// What comes after the chain's sections.
+    pub tail: Vec<Link>,
+    /// The checkpoint that has the chain, and where the vnode stands afterwards.
+    pub checkpoint: Step,
+    pub upto: Step,
+}
+
+impl Lack {
+    /// All of a chain, for a vnode that is not to be held.
+    pub fn whole(vnode: Vnode, chain: Chain) -> Lack {
+        Lack { vnode, chain, have: None, tail: Vec::new(), checkpoint: Step::default(), upto: Step::default() }
+    }
 }
 
 #[derive(Default)]
 pub struct Holdings {
     held: BTreeMap<Vnode, Held>,
+    pub tails: Tails,
+    /// The newest checkpoint that this member knows of, and the step that its generation has started from.
+    pub checkpoint: Step,
+    start: Step,
+    /// The newest step that this generation has relayed. The engine can step back to any from `forgotten` on.
+    pub relayed: Step,
+    pub forgotten: Step,
     uncommitted: Option<Part>,
     /// Of our newest part in the log.
     pub changed_bytes: u64,
@@ -72,26 +97,49 @@ impl Holdings {
         self.stored_bytes = extents.map(|extent| u64::from(extent.len)).sum();
         assert!(self.adoption.replace(adoption).is_none(), "runs are adopted before the next save");
         self.version += 1;
-        self.held.extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, at: saved.step, owned: true })));
+        let (before, at) = (std::mem::replace(&mut self.checkpoint, saved.step), saved.step);
+        self.held
+            .extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, checkpoint: at, at, owned: true })));
+        // A copy that stands at a relay can't catch up by the sum that the chain now has.
+        let needed_after = |vnode| self.held.get(&vnode).map_or(at, |held| held.at.clamp(before.min(at), at));
+        self.tails.retain(|vnode, upto| upto > needed_after(vnode));
         Some(saved.step)
     }
 
     /// Enters a generation, and gives the vnodes that the engine is to keep. A worker is the likely successor of those that it
     /// gives up, so they stay as preloaded vnodes if it `keeps_copies`.
-    pub fn start(&mut self, assignment: &Assignment, keeps_copies: bool) -> Vec<Vnode> {
+    ///
+    /// `was_member` says whether it was one of the generation that this one resumes after.
+    pub fn start(&mut self, assignment: &Assignment, keeps_copies: bool, was_member: bool) -> Vec<Vnode> {
         if let Some(part) = assignment.part {
             self.commit(part);
         }
         self.uncommitted = None;
         self.version += 1;
+        let (checkpoint, start) = (assignment.checkpoint.step, assignment.start());
+        let trusted = if was_member { start } else { checkpoint };
+        self.tails.retain(|_, upto| upto <= trusted);
         let owns = |vnode: Vnode| vnode == Vnode::SHARED || assignment.owners[vnode.index()] == assignment.me;
-        // An owned vnode has run on from its chain, and the engine can step back only to the checkpoint.
-        let is_wanted = |vnode: Vnode, held: &Held| owns(vnode) || keeps_copies && held.chain.runs.is_empty();
-        self.held.retain(|&vnode, held| !held.owned || is_wanted(vnode, held) && held.at == assignment.checkpoint.step);
+        self.held.retain(|&vnode, held| {
+            if !held.owned {
+                return held.at == held.checkpoint || held.at <= trusted;
+            }
+            // An owned vnode has run on from where it stands, and the engine can step back only to the start.
+            let has_passed = held.at == start || held.at < start && start <= self.relayed;
+            let is_wanted = owns(vnode) || keeps_copies && held.chain.runs.is_empty();
+            held.at = start;
+            is_wanted && held.checkpoint == checkpoint && has_passed && start == trusted && self.forgotten <= start
+        });
+        (self.checkpoint, self.start, self.relayed, self.forgotten) = (checkpoint, start, start, start);
         self.held.iter_mut().for_each(|(&vnode, held)| held.owned = owns(vnode));
         let keep = self.held.keys().copied().collect();
         for vnode in Vnode::all().chain([Vnode::SHARED]).filter(|&vnode| owns(vnode)) {
-            self.held.entry(vnode).or_insert(Held { chain: Chain::EMPTY, at: Step::default(), owned: true });
+            self.held.entry(vnode).or_insert(Held {
+                chain: Chain::EMPTY,
+                checkpoint: Step::default(),
+                at: Step::default(),
+                owned: true,
+            });
         }
         keep
     }
@@ -109,27 +157,54 @@ impl Holdings {
         self.held.get(&vnode).is_some_and(|held| held.owned)
     }
 
-    pub fn is_at(&self, vnode: Vnode, checkpoint: Step) -> bool {
-        self.held.get(&vnode).is_some_and(|held| held.at == checkpoint)
+    /// Whether it has the chain of this checkpoint and stands at `upto`. A preloaded vnode may also be further on.
+    pub fn is_at(&self, vnode: Vnode, checkpoint: Step, upto: Step) -> bool {
+        self.held
+            .get(&vnode)
+            .is_some_and(|held| held.checkpoint == checkpoint && (held.at == upto || !held.owned && held.at > upto))
     }
 
-    /// Whether all owned vnodes are at this checkpoint, or nothing has been saved yet. No epoch may run otherwise.
-    pub fn are_owned_at(&self, checkpoint: &Sources) -> bool {
-        checkpoint.indexes.is_empty() || self.held.values().all(|held| !held.owned || held.at == checkpoint.step)
+    /// Whether all owned vnodes are where the generation starts, or nothing has been saved yet. No epoch may run otherwise.
+    pub fn are_owned_at(&self, checkpoint: &Sources, start: Step) -> bool {
+        let is_there = |held: &Held| (held.checkpoint, held.at) == (checkpoint.step, start);
+        checkpoint.indexes.is_empty() || self.held.values().all(|held| !held.owned || is_there(held))
     }
 
-    pub fn lack(&self, vnode: Vnode, chain: Chain, checkpoint: Step) -> Lack {
+    /// The owned vnodes whose tails do not lead from the checkpoint to this step. The shared one needs none while it has no chain
+    /// here, since it would then be saved whole.
+    pub fn lacking_tails(&self, upto: Step) -> Vec<Vnode> {
+        let is_unchained =
+            |held: &Held| held.chain.links.is_empty() && (held.checkpoint, held.at) == (self.checkpoint, upto);
+        let owned =
+            self.held.iter().filter(|(vnode, held)| held.owned && !(**vnode == Vnode::SHARED && is_unchained(held)));
+        owned.map(|(vnode, _)| *vnode).filter(|vnode| !self.tails.cover(*vnode, self.checkpoint, upto)).collect()
+    }
+
+    /// What brings a vnode to `upto`, given its chain in a checkpoint. It gets only as far as that if its tail is missing.
+    pub fn lack(&self, vnode: Vnode, chain: Chain, checkpoint: Step, upto: Step) -> Lack {
+        let held = self.held.get(&vnode);
+        let upto = held.filter(|held| !held.owned && held.at > held.checkpoint).map_or(upto, |held| upto.max(held.at));
+        // Relays say nothing of sorted runs, which only a chain's sections bring.
+        let may_hop = |held: &&Held| held.checkpoint > Step::default() && held.chain.runs == chain.runs;
+        if let Some(tail) = held.filter(may_hop).and_then(|held| self.tails.links(vnode, held.at, upto)) {
+            return Lack { vnode, chain, have: Some(checkpoint.epoch), tail, checkpoint, upto };
+        }
+        let (tail, upto) =
+            self.tails.links(vnode, checkpoint, upto).map_or((Vec::new(), checkpoint), |tail| (tail, upto));
         let is_on_the_way =
             |at: &Epoch| !chain.links.is_empty() && (chain.since..=checkpoint.whole_epoch()).contains(at);
-        // Sections are marked only with their epochs, so a copy from within an epoch can't tell which ones it has.
-        let at = self.held.get(&vnode).map(|held| held.at).filter(|at| at.is_end());
-        Lack { vnode, have: at.map(|at| at.epoch).filter(is_on_the_way), chain }
+        // A section ends at each checkpoint and at each generation's start, but relays are summed. And sections are marked only
+        // with their epochs, so a copy from within an epoch can't tell which ones it has.
+        let ends_section =
+            |held: &&Held| held.at == held.checkpoint || held.at == self.start && held.checkpoint < held.at;
+        let at = held.filter(ends_section).map(|held| held.at).filter(|at| at.is_end());
+        Lack { vnode, have: at.map(|at| at.epoch).filter(is_on_the_way), chain, tail, checkpoint, upto }
     }
 
-    pub fn loaded(&mut self, lack: Lack, checkpoint: Step) {
-        let owned = self.owns(lack.vnode);
+    pub fn loaded(&mut self, Lack { vnode, chain, checkpoint, upto, .. }: Lack) {
+        let owned = self.owns(vnode);
         self.version += 1;
-        self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });
+        self.held.insert(vnode, Held { chain, checkpoint, at: upto, owned });
     }
 
     pub fn preloads(&self) -> impl Iterator<Item = Vnode> {

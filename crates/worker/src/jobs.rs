@@ -41,6 +41,8 @@ const JOURNAL_BYTES_MIN: u64 = 12 << 20;
 const JOURNAL_SHARE: u64 = 8;
 /// A worker that is never idle loads this many parcels of copies after each epoch, which is about what a busy owner changes in a second.
 const COPIES_PARCELS_AN_EPOCH: usize = 4;
+/// Tails call for a checkpoint once they take one part in so many of the budget.
+const TAILS_SHARE: u64 = 10;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 /// A worker that is never idle spreads the portions of a save over this time. A crash would replay that much more.
@@ -86,6 +88,7 @@ pub(crate) enum Outcome {
     Loads(Vec<VnodeLoad>),
     Trimmed(Box<Work>),
     Ran(Epoch, Stage, Result<Next, Halt>),
+    Relaying(crate::relaying::Changes),
     Saving(Saving),
     Captured(Captured),
     /// With the merges that are due.
@@ -110,6 +113,7 @@ impl Worker {
         let task = (self.adopt())
             .or_else(|| self.chore())
             .or_else(|| self.answer(true))
+            .or_else(|| self.relay())
             .or_else(|| self.save())
             .or_else(|| self.continue_save(false))
             .or_else(|| self.compute_stage())
@@ -127,7 +131,9 @@ impl Worker {
     pub(crate) fn finished(&mut self, generation: Generation, began: Instant, Finished { outcome, hotspot }: Finished) {
         let activity = match &outcome {
             Outcome::Ran(epoch, stage, _) => Activity::Stage(*epoch, *stage, hotspot),
-            Outcome::Saving(_) | Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
+            Outcome::Relaying(_) | Outcome::Saving(_) | Outcome::Captured(_) | Outcome::Adopted(_) => {
+                Activity::Checkpoint
+            }
             Outcome::Answered(_) => Activity::Answer,
             Outcome::Done(_) => Activity::Load,
             Outcome::Metered(_) | Outcome::Loads(_) | Outcome::Trimmed(_) => Activity::Housekeeping,
@@ -181,11 +187,16 @@ impl Worker {
         let needed = self.questions.oldest_needed(Instant::now(), is_memory_full);
         let is_pressed = self.vitals.wants_checkpoint && member.committed_at.elapsed() >= PRESSED_READ_WINDOW;
         let oldest = member.committed[if is_pressed || !member.committed[0].is_end() { 0 } else { 1 }];
+        // A save that has not been committed may yet copy whole vnodes, and have runs adopted.
+        let saving = Some(member.save_ordered).filter(|step| *step > member.committed[0]);
+        let oldest = oldest.max(saving.into_iter().fold(member.relaying.settled[1], Step::min));
         let before = needed.filter(|needed| *needed < oldest.whole_epoch()).map_or(oldest, Step::end_of);
-        (before > member.forgotten).then(|| {
-            (member.forgotten, member.readable) = (before, before.whole_epoch());
-            before
-        })
+        (before > member.forgotten)
+            .then(|| {
+                (member.forgotten, member.readable) = (before, before.whole_epoch());
+                before
+            })
+            .inspect(|before| self.holdings.forgotten = *before)
     }
 
     /// A member whose engine can be asked about its finished epochs.
@@ -260,20 +271,75 @@ impl Worker {
     }
 
     fn save(&mut self) -> Option<Task> {
-        let (links_max, threads) = (self.config.chain_links_max, self.config.threads);
-        let member = self.sound_member().filter(|member| member.pipeline.has_reached(member.save_ordered))?;
+        let is_due = |member: &&mut Member| {
+            member.pipeline.has_reached(member.save_ordered) && !member.relaying.holds_up(member.save_ordered)
+        };
+        let member = self.sound_member().filter(is_due)?;
         let (order, upto) = (member.save_pending.take()?, member.save_ordered);
         member.saving = None;
-        let save = Save {
-            after: member.committed[0],
+        if upto < member.relaying.captured {
+            self.upload_tails(upto);
+            return None;
+        }
+        let save = self.plan_save(order);
+        let span = tracing::info_span!("checkpoint", epoch = %save.upto);
+        let now = Instant::now();
+        task(move |engine| span.in_scope(|| Saving::outcome(save.capture(engine), order, now)))
+    }
+
+    /// As [`freshet_protocol::control::Order::SaveRelayed`].
+    pub(crate) fn save_relayed(&mut self, step: Step) {
+        let Some(member) = self.member.as_mut().filter(|member| member.is_running()) else { return };
+        let is_under_way = member.save_ordered == step && member.save_pending.is_none() && member.saving.is_none();
+        if !is_under_way {
+            self.upload_tails(step);
+        }
+    }
+
+    /// Begins a part that has only the tails up to this step, unless they do not end there.
+    fn upload_tails(&mut self, step: Step) {
+        let Some(member) = &mut self.member else { return };
+        let (after, is_own) = (member.committed[0], member.committed[0] > member.assignment.start());
+        let covers = |vnode| self.holdings.tails.cover(vnode, after, step);
+        // Only its own checkpoint has made sure that the shared vnode's writer has its chain.
+        if !is_own || step <= after || !crate::relaying::saved_vnodes(&member.assignment).into_iter().all(covers) {
+            return member.fail(Fault::LacksTails);
+        }
+        (member.save_ordered, member.save_pending, member.saving, member.upload_turn) =
+            (step, None, None, Instant::now());
+        self.give_up_part();
+        let save = self.plan_save(SaveOrder { step, compact: false, is_moving: false, spread: Duration::ZERO });
+        self.computed(self.generation, Outcome::Captured(Save { summation: None, ..save }.of_tails()));
+    }
+
+    fn plan_save(&mut self, order: SaveOrder) -> Save {
+        let (links_max, threads, upto) = (self.config.chain_links_max, self.config.threads, order.step);
+        let member = self.member.as_ref().expect("only a member saves");
+        let (after, relayed) = (member.committed[0], member.relaying.captured.min(upto));
+        let chains = self.holdings.owned_chains();
+        let tail = |vnode: Vnode| {
+            // Without a chain, the shared vnode is saved whole.
+            let tail = self.holdings.tails.links(vnode, after, relayed);
+            let is_spared = vnode == Vnode::SHARED && chains[&vnode].links.is_empty();
+            assert!(
+                tail.is_some() || is_spared,
+                "the tail of vnode {vnode} lacks changes between {after} and {relayed}"
+            );
+            (vnode, tail.unwrap_or_default())
+        };
+        let tails = || (relayed, crate::relaying::saved_vnodes(&member.assignment).into_iter().map(tail).collect());
+        Save {
+            after,
             upto,
+            tails: (relayed > after).then(tails),
+            summation: None,
             late_rows: member.pipeline.late_rows(upto),
             chain_links_max: order.compact.then_some(links_max),
             is_moving: order.is_moving,
             other_threads: (member.assignment.topology.hub_of.len() - 1) * usize::from(threads),
             merged: member.merging.as_ref().map(|merging| merging.changes.clone()).unwrap_or_default(),
             pending: Some(member.merging.as_ref().and_then(Merging::pending).unwrap_or(member.keys.pending())),
-            chains: self.holdings.owned_chains(),
+            chains,
             object_bytes: self.holdings.object_bytes.clone(),
             changed_bytes: self.holdings.changed_bytes,
             chain_epochs_max: self.holdings.recent_saves.note(Instant::now(), upto.epoch),
@@ -282,10 +348,7 @@ impl Worker {
             sweep: self.holdings.sweep,
             has_copies: self.copies.are_kept(),
             frees_room: false,
-        };
-        let span = tracing::info_span!("checkpoint", epoch = %save.upto);
-        let now = Instant::now();
-        task(move |engine| span.in_scope(|| Saving::outcome(save.capture(engine), order, now)))
+        }
     }
 
     fn continue_save(&mut self, is_idle: bool) -> Option<Task> {
@@ -365,6 +428,7 @@ impl Worker {
             // The holdings count a vnode as loaded from the start of its job.
             (Outcome::Done(Err(halt)), _) => self.discard_state(format!("loading has failed: {halt:?}")),
             (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
+            (Outcome::Relaying(changes), Some(_)) => self.pack_relay(changes),
             (Outcome::Saving(saving), Some(member)) => member.saving = Some(saving),
             (Outcome::Captured(captured), Some(member)) if captured.step() == member.save_ordered => {
                 let turn = member.upload_turn.max(Instant::now());
@@ -397,7 +461,12 @@ impl Worker {
             }
             (Outcome::Trimmed(work), Some(member)) => member.pipeline.trimmed(*work),
             (
-                Outcome::Done(_) | Outcome::Ran(..) | Outcome::Saving(_) | Outcome::Captured(_) | Outcome::Trimmed(_),
+                Outcome::Done(_)
+                | Outcome::Ran(..)
+                | Outcome::Relaying(_)
+                | Outcome::Saving(_)
+                | Outcome::Captured(_)
+                | Outcome::Trimmed(_),
                 _,
             ) => {}
         }
@@ -416,6 +485,9 @@ impl Worker {
         self.vitals.resident_bytes = meter.resident_bytes;
         self.vitals.essential_bytes = meter.essential_bytes;
         (self.vitals.copy_bytes, self.copies.is_metered) = (meter.copy_bytes + self.shelf.bytes(), true);
+        let tail_bytes = self.holdings.tails.bytes();
+        self.vitals.copy_bytes += tail_bytes;
+        self.vitals.has_long_tails = tail_bytes > self.config.memory_budget / TAILS_SHARE;
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         self.vitals.has_news_for_sinks = meter.has_news_for_sinks;
         self.vitals.next_erasure = meter.next_erasure;

@@ -27,12 +27,14 @@ mod peers;
 mod pipeline;
 mod questions;
 mod rates;
+mod relaying;
 mod seats;
 mod shelf;
 mod speed;
 mod spilling;
 mod stages;
 mod store_probe;
+mod tails;
 #[cfg(test)]
 mod tests_of_holdings;
 mod thread;

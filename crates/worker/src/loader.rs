@@ -51,7 +51,9 @@ pub struct Parcel {
 }
 
 pub struct Loader {
-    pub checkpoint: Step,
+    checkpoint: Step,
+    /// That, or the relay that a generation resumes from.
+    upto: Step,
     shelf: Shelf,
     group_bytes: u64,
     bulk: Arc<Bulk>,
@@ -79,7 +81,8 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
 pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<'static, Result<Read, StoreError>> {
     let read = async move {
         let wanted = lacks.iter().map(|lack| (lack.vnode, lack.missing().to_vec())).collect();
-        let unpacker = Unpacker::read(&shelf, wanted, &bulk).await?;
+        let mut unpacker = Unpacker::read(&shelf, wanted, &bulk).await?;
+        unpacker.add_tails(lacks.iter().map(|lack| &lack.tail[..]));
         Ok(stream::try_unfold((unpacker, lacks.into_iter()), async |(mut unpacker, mut lacks)| {
             let Some(lack) = lacks.next() else { return Ok(None) };
             Ok(Some((lack.met_by(unpacker.next().await?), (unpacker, lacks))))
@@ -89,10 +92,10 @@ pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<
 }
 
 impl Loader {
-    pub fn new(shelf: Shelf, sources: &Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
+    pub fn new(shelf: Shelf, sources: &Sources, upto: Step, holdings: &Holdings, memory_budget: u64) -> Loader {
         let reads = sources.indexes.iter().filter_map(|(index, vnodes)| {
             let mut behind: Vec<_> =
-                vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.step)).collect();
+                vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.step, upto)).collect();
             behind.sort_by_key(|vnode| vnode.position());
             (!behind.is_empty()).then(|| read_chains(shelf.store.clone(), *index, behind))
         });
@@ -101,6 +104,7 @@ impl Loader {
         let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
         Loader {
             checkpoint: sources.step,
+            upto,
             shelf,
             group_bytes,
             bulk,
@@ -127,7 +131,7 @@ impl Loader {
         preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
         let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).chain(others).copied().collect();
         let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
-        let mut loader = Loader { staying, ..Loader::new(shelf, &preloads, holdings, memory_budget) };
+        let mut loader = Loader { staying, ..Loader::new(shelf, &preloads, preloads.step, holdings, memory_budget) };
         loader.bulk.set_can_wait(true);
         // The heartbeats' thread waits for those that unpack. On a crowded machine, that would get a joiner judged as slow.
         loader.shelf.threads = 1;
@@ -155,7 +159,7 @@ impl Loader {
     pub fn redirect(self, shelf: Shelf, sources: &Sources, holdings: &Holdings) -> Loader {
         let Loader { checkpoint, group_bytes, bulk, reading, awaited, read, .. } = self;
         bulk.set_can_wait(false);
-        let new = Loader { group_bytes, ..Loader::new(shelf, sources, holdings, 0) };
+        let new = Loader { group_bytes, ..Loader::new(shelf, sources, sources.step, holdings, 0) };
         // The objects of an earlier checkpoint may be collected at any time.
         if checkpoint == sources.step { Loader { bulk, reading, awaited, read, ..new } } else { new }
     }
@@ -164,7 +168,12 @@ impl Loader {
     pub fn poll_progress(&mut self, cx: &mut Context<'_>, holdings: &Holdings) -> Poll<Result<(), StoreError>> {
         if let Some(Poll::Ready(chains)) = self.chains.as_mut().map(|chains| chains.poll_unpin(cx)) {
             self.chains = None;
-            self.plan(chains?.into_iter().map(|(vnode, chain)| holdings.lack(vnode, chain, self.checkpoint)).collect());
+            self.plan(
+                chains?
+                    .into_iter()
+                    .map(|(vnode, chain)| holdings.lack(vnode, chain, self.checkpoint, self.upto))
+                    .collect(),
+            );
             return Poll::Ready(Ok(()));
         }
         // A group is a little larger than `group_bytes`.
@@ -224,7 +233,7 @@ impl Loader {
             self.pending_bytes -= lack.missing_bytes();
             parcel.bytes += stored_bytes;
             parcel.loads.push(load);
-            holdings.loaded(lack, self.checkpoint);
+            holdings.loaded(lack);
         }
         Some(parcel).filter(|parcel| !parcel.loads.is_empty())
     }
@@ -252,7 +261,7 @@ impl Parcel {
     pub async fn of_kept(store: &Store, restore: &Restore) -> Result<(KeptId, Parcel), StoreError> {
         let parts = restore.sources.indexes.iter();
         let chains = try_join_all(parts.map(|(index, vnodes)| read_chains(store.clone(), *index, vnodes.clone())));
-        let lacks = chains.await?.into_iter().flatten().map(|(vnode, chain)| Lack { vnode, chain, have: None });
+        let lacks = chains.await?.into_iter().flatten().map(|(vnode, chain)| Lack::whole(vnode, chain));
         let loads = read_group(Shelf::new(store.clone(), 1), lacks.collect(), Arc::default()).map_ok(|read| read.load);
         Ok((restore.kept, Parcel { loads: loads.try_collect().await?, bytes: 0 }))
     }
@@ -264,8 +273,11 @@ impl Parcel {
 
 impl Lack {
     fn met_by(self, found: Found) -> Read {
-        let sections = found.sections.into_iter().filter(|section| Some(section.epoch) > self.have);
-        let sections = sections.map(|section| section.bytes).collect();
+        let mut sections = found.sections;
+        // Each link of a tail has one section of the vnode.
+        let tail = sections.split_off(sections.len() - self.tail.len());
+        let sections = sections.into_iter().filter(|section| Some(section.epoch) > self.have);
+        let sections = sections.chain(tail).map(|section| section.bytes).collect();
         let load = Load { vnode: self.vnode, fresh: self.have.is_none(), sections };
         Read { lack: self, load, stored_bytes: found.stored_bytes }
     }
@@ -276,6 +288,7 @@ impl Lack {
 
     /// About the size of the missing sections.
     fn missing_bytes(&self) -> u64 {
-        (self.chain.bytes / self.chain.links.len().max(1) as u64 * self.missing().len() as u64).min(GROUP_BYTES_MAX)
+        let links = (self.missing().len() + self.tail.len()) as u64;
+        (self.chain.bytes / self.chain.links.len().max(1) as u64).saturating_mul(links).min(GROUP_BYTES_MAX)
     }
 }

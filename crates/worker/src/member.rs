@@ -28,6 +28,7 @@ use crate::jobs::Saving;
 use crate::loader::Parcel;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline, Runnable};
+use crate::relaying::{Packed, Relaying};
 use crate::spilling::Merging;
 
 /// How often a damaged or missing object is tried again, in case it was misread or has been restored.
@@ -43,6 +44,7 @@ pub enum Io {
     /// An upload was given up for a later checkpoint, or what it had written was deleted.
     Superseded,
     Merged(Result<(), RunError>),
+    Packed(Packed),
 }
 
 pub enum Phase {
@@ -104,6 +106,7 @@ pub struct Member {
     /// When it is our turn to upload what was captured.
     pub upload_turn: Instant,
     pub merging: Option<Merging>,
+    pub relaying: Relaying,
     pub fault: Option<Fault>,
     /// Whom the coordinator is to suspect if this process dies.
     pub suspect: Option<Suspect>,
@@ -118,7 +121,7 @@ async fn read_catalog(store: &Store, catalog: Option<CatalogRef>) -> Result<Opti
 
 impl Member {
     pub fn new(assignment: Assignment, before: Option<&Member>, budget: Budget, store: &Store) -> Member {
-        let checkpoint = assignment.checkpoint.step;
+        let checkpoint = assignment.start();
         let route = Route::new(&assignment.topology);
         let mut member = Member {
             phase: Phase::Starting,
@@ -139,7 +142,7 @@ impl Member {
             uploading: None,
             keys: Keys::new(Author { generation: assignment.generation, rank: assignment.me }, store),
             draft: None,
-            committed: [checkpoint; 2],
+            committed: [assignment.checkpoint.step; 2],
             committed_at: Instant::now(),
             finished_at: Instant::now(),
             readable: checkpoint.whole_epoch(),
@@ -147,11 +150,12 @@ impl Member {
             voted_at: Instant::now(),
             pause_took: Duration::ZERO,
             needs_pause: false,
-            save_ordered: checkpoint,
+            save_ordered: assignment.checkpoint.step,
             save_pending: None,
             saving: None,
             upload_turn: Instant::now(),
             merging: None,
+            relaying: Relaying::new(checkpoint),
             fault: None,
             held_stages: VecDeque::new(),
             suspect: None,
@@ -241,7 +245,7 @@ impl Member {
         if let Some(last) = self.catalog.as_mut().filter(|last| last.fetched_for == epoch && last.bytes.is_none()) {
             last.bytes.clone_from(&fetched.catalog);
         }
-        if epoch == self.assignment.checkpoint.step.whole_epoch() {
+        if epoch == self.assignment.start().whole_epoch() {
             self.phase = Phase::Catalog(fetched.catalog.expect("it was asked for"));
         } else {
             self.pipeline.fetched(epoch, fetched);
@@ -291,7 +295,7 @@ impl Member {
     /// Keeps the strongest suspicion that still holds. One of memory holds until the epoch is in a checkpoint, since
     /// sending and saving what it has made take more.
     pub fn review_suspect(&mut self, new: Option<Suspect>) {
-        let (done, saved) = (self.pipeline.done(), self.committed[0].whole_epoch());
+        let (done, saved) = (self.pipeline.done(), self.committed[0].max(self.relaying.settled[0]).whole_epoch());
         let holds = |suspect: &Suspect| match suspect.evidence {
             Evidence::Running => suspect.epoch > done,
             Evidence::Swelling | Evidence::Growing => suspect.epoch > saved,
@@ -305,6 +309,7 @@ impl Member {
         }
         self.committed = [checkpoint, self.committed[0]];
         self.committed_at = Instant::now();
+        self.relaying.committed(checkpoint);
         self.pipeline.committed(checkpoint);
     }
 }

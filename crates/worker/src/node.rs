@@ -313,10 +313,8 @@ impl Worker {
 
     fn receive(&mut self, event: Event) {
         match (event, &mut self.member) {
-            (Event::Message(_, Message::Exchange(envelope)), Some(member))
-                if envelope.generation == self.generation =>
-            {
-                member.receive(envelope);
+            (Event::Message(_, Message::Exchange(envelope)), Some(_)) if envelope.generation == self.generation => {
+                self.take_envelope(envelope);
             }
             (Event::Message(_, Message::Exchange(envelope)), _) if envelope.generation > self.generation => {
                 // A frame that is dropped here leaves a gap in the numbers, which ends its generation.
@@ -371,6 +369,7 @@ impl Worker {
                     }
                     Io::Uploaded(Ok(_)) | Io::Superseded | Io::Merged(Ok(())) => {}
                     Io::Uploaded(Err(RunError(reason))) => self.discard_state(reason),
+                    Io::Packed(packed) => self.send_relay(packed),
                     Io::Merged(Err(error)) => return self.merges_failed(error),
                     Io::Unreadable(fetch, error) => {
                         if let Some(work) = member.pipeline.take_untrimmed(fetch.epoch) {
@@ -516,6 +515,7 @@ impl Worker {
         self.progress.done = member.is_running().then(|| member.pipeline.done());
         self.progress.late_rows = member.pipeline.late_rows(member.pipeline.done().into());
         self.progress.paused = member.pipeline.paused();
+        self.progress.relayed = member.relaying.reported;
         self.progress.saved = self.holdings.saved();
         self.progress.fault.clone_from(&member.fault);
         self.progress.suspect.clone_from(&member.suspect);

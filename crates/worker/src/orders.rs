@@ -31,8 +31,12 @@ impl Worker {
                     save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
                 (member.save_ordered, member.save_pending) = (save.step, Some(save));
                 member.upload_turn = Instant::now() + turn;
+                member.relaying.drop_orders_after(save.step);
                 self.give_up_part();
             }
+            (Order::SaveRelayed(epoch), Some(_)) => self.save_relayed(epoch.into()),
+            (Order::Relay(relay), Some(member)) => member.relaying.order(relay),
+            (Order::Relayed(epoch), _) => self.settle_relay(epoch),
             (Order::Committed(part), _) => {
                 self.compute.beware(false);
                 self.commit(part);
@@ -56,13 +60,21 @@ impl Worker {
             (Order::Spill(parts), _) => self.spill_ordered = Some((Instant::now(), parts)),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
-            (Order::Rest | Order::Run(_) | Order::RunInParts(_) | Order::Save(_), _) => {}
+            (
+                Order::Rest
+                | Order::Run(_)
+                | Order::RunInParts(_)
+                | Order::Save(_)
+                | Order::SaveRelayed(_)
+                | Order::Relay(_),
+                _,
+            ) => {}
         }
     }
 
     /// A leader that orders a later checkpoint will never log the earlier one. In a full store, the later one may fit only
     /// without the earlier one's objects, which the collector must spare until then. So we delete them.
-    fn give_up_part(&mut self) {
+    pub(crate) fn give_up_part(&mut self) {
         let Some(member) = &mut self.member else { return };
         let mut objects = member.draft.take().map(|draft| draft.objects()).unwrap_or_default();
         // An earlier upload may be waiting for room in the store, and so may a merge of what has been dropped.
@@ -84,18 +96,19 @@ impl Worker {
         }
         if let (Some(step), Some(member)) = (self.holdings.commit(part), &mut self.member) {
             member.committed(step);
+            self.report_relay();
         }
     }
 
     fn start(&mut self, assignment: Assignment) {
         let Assignment { generation, me, built, .. } = assignment;
         let members = assignment.topology.hub_of.len();
-        tracing::info!(%generation, members, checkpoint = %assignment.checkpoint.step, "starting a generation");
+        tracing::info!(%generation, members, checkpoint = %assignment.checkpoint.step, start = %assignment.start(), "starting a generation");
         let layout = Layout {
             me,
             members,
             owners: assignment.owners.clone(),
-            checkpoint: assignment.checkpoint.step,
+            checkpoint: assignment.start(),
             stopped_since: assignment.stopped_since.clone(),
             stopped: assignment.stopped.clone(),
             stopped_tables: assignment.stopped_tables.clone(),
@@ -107,20 +120,24 @@ impl Worker {
             self.drop_copies();
         }
         self.cache_orders.keep_mirroring(self.holdings.runs_given_up(&assignment));
-        self.chores = [Chore::Restart(layout, self.holdings.start(&assignment, self.copies.are_kept()))].into();
-        self.copies.restart(&self.holdings);
-        let mut member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
+        let previous = assignment.resume.as_ref().map(|(resume, _)| resume.after);
+        let was_member = self.member.is_some() && previous == Some(self.generation);
+        let keep = self.holdings.start(&assignment, self.copies.are_kept(), was_member);
+        self.chores = [Chore::Restart(layout, keep)].into();
+        self.copies.restart(&self.holdings, was_member);
+        let member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
         self.early.retain(|envelope| envelope.generation >= generation);
         let (due, later) = self.early.drain(..).partition(|envelope| envelope.generation == generation);
         self.early = later;
-        due.into_iter().for_each(|envelope| member.receive(envelope));
         (self.generation, self.arrangement) = (generation, Default::default());
         let loader = self
             .loader
             .take()
+            .filter(|_| previous.is_none())
             .map(|loader| loader.redirect(self.shelf.clone(), &member.assignment.checkpoint, &self.holdings));
         self.replace_member(Some(member));
         self.loader = loader;
+        due.into_iter().for_each(|envelope| self.take_envelope(envelope));
     }
 
     fn rest(&mut self) {
@@ -159,7 +176,9 @@ impl Worker {
                     self.vitals.problem.take_if(|_| member.is_none());
                     self.preloads_loaded(round);
                 }
-                (None, Some(member)) if !self.holdings.are_owned_at(&member.assignment.checkpoint) => {
+                (None, Some(member))
+                    if !self.holdings.are_owned_at(&member.assignment.checkpoint, member.assignment.start()) =>
+                {
                     self.discard_state("some of this worker's vnodes have not been loaded".into());
                 }
                 (None, Some(member)) => {
@@ -171,16 +190,20 @@ impl Worker {
             }
         }
         self.direct_cache();
-        if self.loader.is_some() || Instant::now() < self.no_loading_until {
+        if self.loader.is_some() || Instant::now() < self.no_loading_until || !self.has_tails() {
             return;
         }
         let (holdings, budget) = (&self.holdings, self.config.memory_budget);
         self.loader = match &self.member {
             Some(member) if member.fault.is_some() && !member.engine_has_catalog() => None,
             // The store is read while the engine is still stepping back.
-            Some(member) if !member.is_running() => {
-                Some(Loader::new(self.shelf.clone(), &member.assignment.checkpoint, holdings, budget))
-            }
+            Some(member) if !member.is_running() => Some(Loader::new(
+                self.shelf.clone(),
+                &member.assignment.checkpoint,
+                member.assignment.start(),
+                holdings,
+                budget,
+            )),
             _ => self.to_host.take().map(|hosting| {
                 self.hosting = Some(hosting.round);
                 self.copies.interrupt();

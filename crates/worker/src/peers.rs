@@ -162,6 +162,7 @@ impl Peers {
                     self.post(from, |link| link.timed_ping(now));
                 }
             }
+            Body::Deltas(_) | Body::AskForTails(_) => unreachable!("those belong to no link"),
             Body::Ping => self.post(from, |link| Body::Pong { frames: link.sent }),
             Body::Frame { .. } | Body::Pong { .. } => return Err(Fault::Severed(vec![from])),
         }

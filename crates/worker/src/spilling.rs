@@ -214,6 +214,7 @@ mod tests {
             is_frugal: false,
             forked_for: Vec::new(),
             checkpoint: Default::default(),
+            resume: None,
             part: None,
             catalog: CatalogRef::default(),
             built: CatalogVersion(0),

@@ -137,6 +137,7 @@ impl Bench {
             is_frugal: false,
             forked_for: Vec::new(),
             checkpoint: self.sources(&[listed, &[Vnode::SHARED]].concat()),
+            resume: None,
             part: None,
             catalog: CatalogRef::default(),
             built: CatalogVersion(0),
@@ -197,7 +198,9 @@ async fn a_preload_is_not_loaded_ahead_of_its_own_dismissal_in_any_order_of_even
             _ => {
                 bench.finish_job();
                 let holdings = &bench.worker.holdings;
-                for vnode in SAVED.into_iter().filter(|&vnode| holdings.is_at(vnode, CHECKPOINT.into())) {
+                for vnode in
+                    SAVED.into_iter().filter(|&vnode| holdings.is_at(vnode, CHECKPOINT.into(), CHECKPOINT.into()))
+                {
                     assert!(bench.engine.0.contains(&vnode), "vnode {vnode} is empty at step {step}");
                 }
                 for vnode in SAVED.into_iter().filter(|&vnode| bench.is_running() && holdings.owns(vnode)) {
@@ -238,7 +241,10 @@ async fn an_owned_vnode_is_not_loaded_as_a_preload() {
         bench.advance();
     }
     let holdings = &bench.worker.holdings;
-    assert!(holdings.is_at(Vnode(0), CHECKPOINT.into()) && holdings.is_at(Vnode(1), CHECKPOINT.next().into()));
+    assert!(
+        holdings.is_at(Vnode(0), CHECKPOINT.into(), CHECKPOINT.into())
+            && holdings.is_at(Vnode(1), CHECKPOINT.next().into(), CHECKPOINT.next().into())
+    );
 }
 
 #[tokio::test(start_paused = true)]

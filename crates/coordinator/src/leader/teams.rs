@@ -95,6 +95,12 @@ impl Leader {
             let ledger = self.ledger.replica(&crew.id);
             crew.observe(now, &ledger);
             crew.admission.is_checkpoint_awaited = self.sealer.awaits_checkpoint_of(&ledger);
+            if self.sealer.relaying.remove(&crew.id.team) == Some(true) {
+                crew.steering.relays.pause(now);
+            }
+            if crew.id.team.is_first() && crew.steering.relays.saved(&ledger) > ledger.checkpoint.epoch {
+                self.sealer.relaying.insert(crew.id.team.clone(), false);
+            }
             crew.dispatch(&ledger);
             crew.note_shown(now, &ledger);
         }

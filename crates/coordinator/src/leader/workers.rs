@@ -61,7 +61,7 @@ pub struct Crew {
 
 impl Crew {
     pub fn new(config: &Config, now: Instant, term: Term, ledger: &ReplicaLedger) -> Crew {
-        let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window)
+        let mut admission = Admission::new(now, ledger.start_epoch(), ledger.window)
             .with_checkpoint_interval(config.checkpoint_interval);
         let mut headway = Headway::new(now, !ledger.members.workers.is_empty());
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
@@ -176,7 +176,7 @@ impl Crew {
             roster.order_member(worker, Order::Start(Box::new(start)));
             let done = roster.progress(ledger.members).nth(rank).flatten().and_then(|progress| progress.done);
             let orders = RunOrders::new(ledger, self.step_fuel);
-            let missed = ledger.epochs_after(done.unwrap_or_default().max(ledger.checkpoint.epoch));
+            let missed = ledger.epochs_after(done.unwrap_or_default().max(ledger.start_epoch()));
             for work in missed.take_while(|work| work.epoch <= self.steering.dispatched) {
                 roster.order_member(worker, orders.of(&ledger.folded(&work)).swap_remove(rank));
             }
@@ -195,7 +195,7 @@ impl Crew {
         for name in roster.outsiders(ledger.members) {
             roster.order(&name, Order::Rest);
         }
-        self.steering.dispatched = ledger.checkpoint.epoch;
+        self.steering.dispatched = ledger.start_epoch();
         self.steering.started(now, ledger);
         // How far epochs are sent must follow from this generation's progress, which is all that a new leader knows.
         self.observe(now, ledger);
@@ -285,7 +285,8 @@ impl Crew {
         }
         // Members may be ahead of a leader that is deposed and does not know it yet.
         let computed = done.into_iter().min().flatten().unwrap_or_default();
-        let computed = computed.clamp(ledger.checkpoint.epoch, ledger.sealed().epoch);
+        let computed = computed.clamp(ledger.start_epoch(), ledger.sealed().epoch);
+        self.admission.relayed(self.steering.relays.saved(ledger));
         self.closing_since = self.closing_since.or(ledger.is_closing().then_some(now));
         self.furthest = self.furthest.max(computed);
         let has_stopped = |(_, view): &(Epoch, _)| members.has_stopped(*view);

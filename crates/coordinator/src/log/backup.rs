@@ -424,7 +424,8 @@ impl Ledger {
             replica.rebalances.clear();
             replica.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
             let Members { workers, owners, topology, .. } = Members::default();
-            replica.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&replica.members) });
+            replica.members =
+                Arc::new(Members { workers, owners, topology, resume: None, ..Members::clone(&replica.members) });
             Arc::make_mut(&mut replica.members).stopped_since.renumber(renumber);
         }
         (self.next_entry, self.last_nonce, self.yielded) = (RESTORED_NEXT_ENTRY, None, None);

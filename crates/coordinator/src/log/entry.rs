@@ -255,8 +255,9 @@ pub struct Members {
     pub stopped_tables: Vec<StoppedTable>,
     /// As [`freshet_protocol::engine::Layout::is_frugal`]. Only a fork ever is.
     pub is_frugal: bool,
-    /// The checkpoint that it started from, and the late rows up to it.
+    /// The checkpoint that it started from, the relay after that if there was one, and the late rows up to the later of the two.
     pub start: Epoch,
+    pub resume: Option<freshet_protocol::relay::Resume>,
     pub late_rows: u64,
 }
 

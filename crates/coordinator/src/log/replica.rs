@@ -133,6 +133,11 @@ impl<'a> ReplicaLedger<'a> {
         self.state.partial.as_ref().unwrap_or(self.checkpoint)
     }
 
+    /// The epoch up to which the present members will compute nothing.
+    pub fn start_epoch(&self) -> Epoch {
+        self.members.resume.map_or(Epoch(0), |resume| resume.epoch).max(self.checkpoint.epoch)
+    }
+
     pub fn settings(&self) -> PoolSettings {
         self.settings_of(&self.id.team)
     }
@@ -513,6 +518,15 @@ impl Ledger {
             }
             ReplicaRecord::Members(members) => {
                 assert!(members.generation > self.generation, "generation {} is not new", members.generation);
+                if let Some(resume) = members.resume {
+                    let before = self.replica(name);
+                    assert!(
+                        resume.after == before.members.generation
+                            && members.can_continue(before.members, before.checkpoint.catalog.version),
+                        "generation {} resumes with other views than were relayed",
+                        members.generation
+                    );
+                }
                 self.generation = members.generation;
                 let replayed: Vec<Arc<Work>> = self.epochs_after(members.start).cloned().collect();
                 let replica = self.replicas.0.get_mut(name).expect(OPEN);

@@ -223,6 +223,11 @@ impl Admission {
         self.unsaved_limit.observe(before - self.unsaved_rows(), pressure);
     }
 
+    /// The members could resume from this epoch, so its rows would not be replayed, and their journals go.
+    pub fn relayed(&mut self, epoch: Epoch) {
+        self.unsaved.drain(..self.unsaved.partition_point(|admitted| admitted.epoch <= epoch));
+    }
+
     fn unsaved_rows(&self) -> u64 {
         self.unsaved.iter().map(|admitted| admitted.rows + admitted.scanned_rows).sum()
     }

@@ -98,6 +98,8 @@ pub struct Sealer {
     names: Names,
     refusals: Refusals,
     pub locks: Locks,
+    /// The first teams that have relayed beyond their checkpoints, each with whether a split has been refused for that.
+    pub relaying: BTreeMap<TeamId, bool>,
     pub caught_up: CaughtUpTables,
     last: Instant,
     epoch_interval: Duration,
@@ -183,6 +185,7 @@ impl Sealer {
             names: Names::default(),
             refusals: Refusals::default(),
             caught_up: CaughtUpTables::default(),
+            relaying: BTreeMap::new(),
             locks: Locks::default(),
             last: now,
             epoch_interval: config.epoch_interval,
@@ -451,6 +454,14 @@ impl Sealer {
             let lacks_team =
                 change.teams.iter().any(|team| !team.views.is_empty() && !ledger.can_take_views(&team.name))
                     || !ledger.adopts_all_forks(&change.teams);
+            // A team that is split off holds producers back until it has replayed all that its checkpoint lacks.
+            let split = change
+                .teams
+                .iter()
+                .find(|team| !team.name.is_first() && ledger.replicas_of(&team.name).next().is_none());
+            let is_early =
+                split.and_then(|team| self.relaying.get_mut(&team.name.first_of_pool())).map(|it| *it = true);
+            let lacks_team = lacks_team || is_early.is_some();
             if let Some(refusal) = change.batch.as_ref().and_then(|batch| self.refusal_beside_change(batch, ledger)) {
                 self.verdicts.push((asker, refusal));
                 continue;

@@ -34,6 +34,7 @@ pub fn assignment(ledger: &ReplicaLedger, me: Rank, failure_timeout: Duration) -
     };
     let owned = Vnode::all().filter(|vnode| members.owners[vnode.index()] == me).chain([Vnode::SHARED]);
     let name = &members.workers[me.index()].name;
+    let resume = members.resume.filter(|resume| checkpoint.step() < resume.epoch.into());
     Assignment {
         generation: members.generation,
         me,
@@ -47,6 +48,7 @@ pub fn assignment(ledger: &ReplicaLedger, me: Rank, failure_timeout: Duration) -
         is_frugal: members.is_frugal,
         forked_for: ledger.state.fork.as_ref().map(|(fork, _)| fork.views.clone()).unwrap_or_default(),
         checkpoint: checkpoint.sources(owned),
+        resume: resume.map(|resume| (resume, members.workers.iter().map(|worker| worker.address.clone()).collect())),
         part: checkpoint.parts.iter().find(|(writer, _)| writer == name).map(|(_, part)| *part),
         catalog: checkpoint.catalog,
         built: checkpoint.built,

@@ -189,7 +189,7 @@ impl Doctor {
             (lost, 1)
         } else if !storeless.is_empty() {
             (storeless, 3)
-        } else if !stops.is_empty() {
+        } else if !stops.is_empty() || faults.iter().any(|(_, fault)| *fault == Fault::LacksTails) {
             (Vec::new(), 0)
         } else if let Some(blamed) = self.judge(now, since, members, &faults) {
             (blamed, 3)
@@ -377,7 +377,8 @@ impl Doctor {
                 | Fault::OutOfMemory(_)
                 | Fault::Broken(_)
                 | Fault::BrokenTable(_)
-                | Fault::Malformed(_) => {
+                | Fault::Malformed(_)
+                | Fault::LacksTails => {
                     hopeless = true;
                 }
             }

@@ -14,6 +14,7 @@ mod moving;
 mod owed;
 mod parts;
 mod preloads;
+mod relays;
 mod replay;
 mod roster;
 mod saves;
@@ -56,6 +57,7 @@ use forking::Remedy;
 use moving::Move;
 use owed::Verdict;
 use preloads::Preloads;
+use relays::Relays;
 use replay::ReplayCost;
 use shown::Shown;
 use successors::Successors;
@@ -119,6 +121,7 @@ pub struct Steering {
     store_lagged: Option<Instant>,
     preloads: Preloads,
     successors: Successors,
+    pub relays: Relays,
     suspects: BTreeSet<Name>,
     /// The joiners for which the team has stepped back since its last checkpoint. One that keeps failing gets no second turn.
     hurried: BTreeSet<Name>,
@@ -151,6 +154,7 @@ impl Steering {
             store_lagged: None,
             preloads: Preloads::new(term),
             successors: Successors::default(),
+            relays: Relays::default(),
             suspects: BTreeSet::new(),
             hurried: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
@@ -226,7 +230,7 @@ impl Steering {
     /// What a worker that has just connected must be told about checkpoints and preloaded vnodes.
     pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &ReplicaLedger) {
         if let Some(save) = self.saving.filter(|_| member) {
-            self.roster.order(name, Order::Save(save));
+            self.roster.order(name, self.relays.repeat(save));
         }
         self.preloads.send(name, &mut self.roster, ledger.checkpoint);
     }
@@ -249,6 +253,7 @@ impl Steering {
         if !ledger.id.team.is_fork() {
             slow::review(now, &mut self.roster, backlog_age, admission.backlog_age(now));
         }
+        self.settle_relay(now, ledger, admission.computed());
         let mut records = Vec::new();
         let checkpoint = self
             .saving
@@ -272,6 +277,11 @@ impl Steering {
         };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
+            Diagnosis::Restart { stops, .. }
+                if !stops.is_empty() && self.saves_before_stop(now, ledger, &checkpoint) =>
+            {
+                return records;
+            }
             Diagnosis::Restart { mut workers, mut stops, since } => {
                 if let Some(moving) = &self.moving {
                     moving.complete_with(now, &self.roster, ledger.members, &mut workers);
@@ -351,6 +361,7 @@ impl Steering {
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
         if members.can_continue(ledger.members, whole.catalog.version) {
             members.late_rows = checkpoint.late_rows;
+            self.resume(&mut members, ledger, &checkpoint);
         } else if checkpoint.within.is_some() {
             records.push(ReplicaRecord::Rewound);
         }
@@ -359,6 +370,7 @@ impl Steering {
             generation = %members.generation,
             members = members.workers.len(),
             checkpoint = %checkpoint.step(),
+            resumes = ?members.resume.map(|resume| resume.epoch.0),
             changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
             "new generation"
         );
@@ -414,6 +426,7 @@ impl Steering {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
         self.successors.restart(&mut self.roster, ledger);
+        self.relays = Relays::default();
         self.replay_cost.begin_generation(now);
         self.suspects.clear();
         for worker in ledger.members.workers.iter().filter(|_| self.doctor.warden.is_wary()) {

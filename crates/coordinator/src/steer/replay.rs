@@ -47,9 +47,9 @@ impl ReplayCost {
         self.catching_up.is_some()
     }
 
-    /// A checkpoint has been ordered.
-    pub fn reset(&mut self) {
-        self.work = Duration::ZERO;
+    /// A checkpoint or a relay has been ordered. Returns the work that it covers.
+    pub fn reset(&mut self) -> Duration {
+        std::mem::take(&mut self.work)
     }
 
     /// Idle workers replay no faster than their reads and barriers allow, so an epoch's `latency` counts too.

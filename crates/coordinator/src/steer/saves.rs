@@ -44,7 +44,9 @@ impl Steering {
         let is_awaited = frees
             || ledger.state.held.awaits_checkpoint(ledger.checkpoint.epoch)
             || members().any(|known| known.vitals.has_news_for_sinks);
-        let has_news = admission.has_unsaved() || is_awaited;
+        let saved = self.relays.saved(ledger);
+        let last_save = self.relays.last_ordered().map_or(self.last_save, |relayed| relayed.max(self.last_save));
+        let has_news = admission.has_unsaved() || is_awaited || saved > ledger.checkpoint.epoch;
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
@@ -53,17 +55,18 @@ impl Steering {
         if admission.backlog_age(now) > LATE {
             self.successors.dismiss_joiners(&mut self.roster, ledger);
         }
-        let unsaved_epochs = self.dispatched.0.saturating_sub(ledger.checkpoint.epoch.0);
+        let unsaved_epochs = self.dispatched.0.saturating_sub(saved.0);
         // A split and a loan wait for a checkpoint that has the newest views whole.
         let can_wait = !is_awaited
             && ledger.checkpoint.built >= ledger.sealed().before_own_build(&ledger.id.team)
             && !self.is_rebalancing()
-            && now - self.last_save < self.config.checkpoint_interval_max
+            && now - last_save < self.config.checkpoint_interval_max
             && self.replay_cost.is_low(unsaved_epochs, admission.latency(), self.twin.is_some());
-        let due = now - self.last_save >= interval && !can_wait
-            || is_wanted
-            || admission.needs_checkpoint()
-            || self.is_handing_over();
+        let is_time = now - last_save >= interval && !can_wait;
+        if self.relay(now, ledger, admission, is_time, is_awaited || paused.is_some()) {
+            return;
+        }
+        let due = is_time || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
         // What does not fit may be rewrites that can wait, or what has been dropped since, and only a later checkpoint is
         // without that. One that is merely slow must go on, or frequent changes of the catalog would let none end.
         let is_superseded = |save: SaveOrder| {
@@ -91,6 +94,7 @@ impl Steering {
                     false => uploads.min(interval * 2 / 3),
                 },
             };
+            self.relay_before(now, ledger, save);
             (self.saving, self.last_save) = (Some(save), now);
             self.replay_cost.reset();
             for worker in &ledger.members.workers {
@@ -102,6 +106,7 @@ impl Steering {
     /// A checkpoint is in the log.
     pub fn committed(&mut self, now: Instant, ledger: &ReplicaLedger) {
         self.saving = None;
+        self.relays.committed();
         self.hurried.clear();
         for (name, part) in &ledger.newest_checkpoint().parts {
             self.roster.order(name, Order::Committed(*part));

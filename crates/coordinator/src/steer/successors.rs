@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use freshet_placement::UNBUNDLED_WORKERS_MAX;
 use freshet_protocol::control::{Identity, Inheritance, Order};
+use freshet_protocol::relay::RelayOrder;
 use freshet_protocol::status::Cause;
-use freshet_protocol::{Name, Vnode};
+use freshet_protocol::{Epoch, Name, Rank, Vnode};
 use tokio::time::Instant;
 
 use super::{Roster, Target, machines};
@@ -134,6 +135,29 @@ impl Successors {
     fn order(&self, losses: &[Vec<Vnode>], ledger: &ReplicaLedger) -> Order {
         let sources = ledger.checkpoint.sources(BTreeSet::from_iter(losses.iter().flatten().copied()).into_iter());
         Order::Inherit(Inheritance { sources, losses: if self.are_warm { losses.to_vec() } else { Vec::new() } })
+    }
+
+    /// Whether they are all known, and have been told to keep copies.
+    pub fn can_take_relays(&self, members: &Members) -> bool {
+        self.are_warm
+            && self.told.as_ref().is_some_and(|told| !told.is_empty())
+            && self.known_losses >= members.workers.len()
+    }
+
+    /// By rank.
+    pub fn relay_orders(&self, epoch: Epoch, members: &Members) -> Vec<RelayOrder> {
+        let mut orders = vec![RelayOrder { epoch, heirs: Vec::new(), inherited: Vec::new() }; members.workers.len()];
+        for (heir, rank) in members.workers.iter().zip((0..).map(Rank)) {
+            for vnode in BTreeSet::from_iter(self.heirs.get(&heir.name).into_iter().flatten().flatten().copied()) {
+                let heirs = &mut orders[members.owners[vnode.index()].index()].heirs;
+                match heirs.last_mut().filter(|(last, ..)| *last == rank) {
+                    Some((.., vnodes)) => vnodes.push(vnode),
+                    None => heirs.push((rank, heir.address.clone(), vec![vnode])),
+                }
+                orders[rank.index()].inherited.push(vnode);
+            }
+        }
+        orders
     }
 
     /// A checkpoint is in the log. `cold_bytes_max` is how much a thread may have to load without copies.

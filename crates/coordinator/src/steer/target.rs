@@ -285,6 +285,7 @@ impl Target {
             stopped_tables: before.stopped_tables.clone(),
             is_frugal: before.is_frugal,
             start: start.epoch,
+            resume: None,
             late_rows: start.late_rows,
         };
         (members, rebalances)

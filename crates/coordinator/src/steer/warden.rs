@@ -328,7 +328,11 @@ impl Warden {
                 Fault::Costly(fork) => costly.push(fork),
                 Fault::Broken(failures) => stops.views.extend_from_slice(failures),
                 Fault::BrokenTable(table) => stops.add(&Culprit::Table(*table), BUG),
-                Fault::OutOfMemory(_) | Fault::Severed(_) | Fault::Unreachable(_) | Fault::Malformed(_) => {}
+                Fault::OutOfMemory(_)
+                | Fault::Severed(_)
+                | Fault::Unreachable(_)
+                | Fault::Malformed(_)
+                | Fault::LacksTails => {}
             }
         }
         if stops.is_empty() {

@@ -43,6 +43,7 @@ proptest! {
         epochs in vec((vec((prop_oneof![0..2u8, 0..KEYS], 0..12u8, -2..3i64, 0..40u8), 0..150), 0..4u8), 0..16),
     ) {
         let (mut state, mut follower, mut models, mut checkpoint) = (State::default(), State::default(), vec![Model::new()], 0);
+        let mut sections = Vec::new();
         // Its vnode is preloaded, so it indexes what it loads.
         follower.restart(Epoch(0), &[], |_| false);
         for (changes, event) in epochs {
@@ -77,6 +78,9 @@ proptest! {
                     }
                     prop_assert_eq!(&read(&open(copy, epoch, is_stored_as_index)), &models[epoch as usize - 1]);
                 }
+                sections.extend(state.save(Epoch(checkpoint), Epoch(epoch - 1), &[]).into_iter().map(|(_, section)| section));
+                whole.load(VNODE, true, &[freshet_state::sum_sections(&sections).unwrap().into()]).unwrap();
+                prop_assert_eq!(&read(&open(&mut whole, epoch, is_stored_as_index)), &models[epoch as usize - 1]);
                 checkpoint = epoch - 1;
                 state.forget(Epoch(checkpoint));
             }

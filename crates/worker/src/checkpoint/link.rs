@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes};
 use foldhash::HashMap;
+use freshet_protocol::relay::Link;
 use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Block, Bulk, Store, StoreError, lz4};
 use zstd::bulk::{Compressor, Decompressor};
@@ -36,6 +37,8 @@ const ZSTD_LEVEL: i32 = 3;
 /// then a tenth of a worker's CPU time.
 const QUICK_BYTES_MIN: u64 = 8 << 20;
 const QUICK_ZSTD_LEVEL: i32 = 1;
+/// A relay is never stored, so it only has to be small enough for the network and the memory.
+const RELAY_ZSTD_LEVEL: i32 = -4;
 
 /// What the checkpoint at `epoch` says of one vnode.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,7 +61,14 @@ pub struct Packer {
 impl Packer {
     /// For a checkpoint whose changes take so many bytes.
     pub fn new(changed_bytes: u64) -> Packer {
-        let level = if changed_bytes > QUICK_BYTES_MIN { QUICK_ZSTD_LEVEL } else { ZSTD_LEVEL };
+        Packer::with_level(if changed_bytes > QUICK_BYTES_MIN { QUICK_ZSTD_LEVEL } else { ZSTD_LEVEL })
+    }
+
+    pub fn for_relay() -> Packer {
+        Packer::with_level(RELAY_ZSTD_LEVEL)
+    }
+
+    fn with_level(level: i32) -> Packer {
         let compressor = Compressor::new(level).expect("the level exists");
         Packer { compressor, frames: vec![MARK.into()], unpacked: Vec::new(), vnodes: Vec::new(), bytes: 0 }
     }
@@ -98,11 +108,15 @@ impl Packer {
 
     /// Ends the link, and gives it with the vnodes that it has sections of.
     pub async fn take(&mut self) -> (Block, Vec<Vnode>) {
+        let (frames, vnodes) = self.take_frames().await;
+        (Block::plain(&frames), vnodes)
+    }
+
+    /// As [`Packer::take`], with the link's bytes in pieces.
+    pub async fn take_frames(&mut self) -> (Vec<Vec<u8>>, Vec<Vnode>) {
         self.end_frame().await;
-        let link = Block::plain(&self.frames);
-        self.frames.truncate(1);
         self.bytes = 0;
-        (link, std::mem::take(&mut self.vnodes))
+        (std::mem::replace(&mut self.frames, vec![MARK.into()]), std::mem::take(&mut self.vnodes))
     }
 }
 
@@ -203,13 +217,35 @@ impl Unpacker {
         wanted: VecDeque<(Vnode, Vec<Extent>)>,
         bulk: &Bulk,
     ) -> Result<Unpacker, StoreError> {
-        Ok(Unpacker {
-            packed: shelf.read(distinct(wanted.iter().flat_map(|(_, links)| links)), bulk).await?,
-            threads: shelf.threads,
-            unpacked: wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect(),
+        let packed = shelf.read(distinct(wanted.iter().flat_map(|(_, links)| links)), bulk).await?;
+        Ok(Unpacker::new(wanted, packed, shelf.threads))
+    }
+
+    /// For these vnodes' tails alone.
+    pub fn of_tails<'a>(tails: impl Iterator<Item = (Vnode, &'a [Link])> + Clone) -> Unpacker {
+        let mut unpacker =
+            Unpacker::new(tails.clone().map(|(vnode, _)| (vnode, Vec::new())).collect(), HashMap::default(), 1);
+        unpacker.add_tails(tails.map(|(_, tail)| tail));
+        unpacker
+    }
+
+    fn new(wanted: VecDeque<(Vnode, Vec<Extent>)>, packed: HashMap<Extent, Bytes>, threads: usize) -> Unpacker {
+        let unpacked = wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect();
+        Unpacker {
             wanted,
+            packed,
+            unpacked,
             decompressor: Decompressor::new().expect("it needs no dictionary"),
-        })
+            threads,
+        }
+    }
+
+    /// Has each vnode's links go on with these, in the order of the vnodes.
+    pub fn add_tails<'a>(&mut self, tails: impl Iterator<Item = &'a [Link]>) {
+        for ((_, links), tail) in self.wanted.iter_mut().zip(tails) {
+            links.extend(tail.iter().map(|link| link.name));
+            self.packed.extend(tail.iter().map(|link| (link.name, link.bytes.clone())));
+        }
     }
 
     /// What its links hold of the next vnode.

@@ -5,6 +5,8 @@
 //! are kept short and free of waste by `rewrite`, which needs the engine. Where the state is so much larger than its
 //! changes that this would cost more than they do, `merge` keeps them short by copying.
 //!
+//! The changes that have been relayed come from the vnodes' tails, which `packing` sums.
+//!
 //! An engine that is short of memory also flushes some vnodes to sorted `runs`. Those go into objects of their own,
 //! since they live much longer than links.
 
@@ -12,6 +14,7 @@ mod arrangement;
 mod keys;
 pub mod link;
 mod merge;
+mod packing;
 mod rewrite;
 mod runs;
 mod sweep;
@@ -27,8 +30,9 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use freshet_protocol::author::Pending;
 use freshet_protocol::control::Saved;
-use freshet_protocol::engine::Engine;
+use freshet_protocol::engine::{Engine, Summation};
 use freshet_protocol::index::{Chain, Index};
+use freshet_protocol::relay::Link;
 use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::step::Step;
 use freshet_protocol::{Extent, ObjectKey, Vnode};
@@ -38,6 +42,8 @@ use crate::node::breathe;
 pub use arrangement::Arrangement;
 pub use keys::{Draft, Keys};
 use link::{Packer, Section};
+use packing::Piece;
+pub use packing::aside;
 pub use rewrite::RecentSaves;
 pub use runs::Destination;
 pub use sweep::Sweep;
@@ -54,6 +60,8 @@ const OBJECT_BYTES_MIN: u64 = 1 << 20;
 const OBJECT_BYTES_MAX: u64 = 8 << 20;
 /// In a bucket, an object ends with the link that takes it past this. Several are then sent at once, and a retry is cheap.
 const BUCKET_OBJECT_BYTES: u64 = 32 << 20;
+/// A thread is started for packing only with this much to do.
+const PACKER_BYTES_MIN: u64 = 2 << 20;
 const _: () = assert!(BUCKET_OBJECT_BYTES + (u32::MAX as u64) < 5_000_000_000, "S3 takes at most 5 GB in one request");
 
 /// The links of these chains, each once.
@@ -72,6 +80,9 @@ pub struct Save {
     pub after: Step,
     pub upto: Step,
     pub late_rows: u64,
+    /// The changes in `(after, relayed]`, which the engine may have forgotten. `None` if nothing has been relayed since `after`.
+    pub tails: Option<(Step, BTreeMap<Vnode, Vec<Link>>)>,
+    pub summation: Option<Summation>,
     /// At `after`.
     pub chains: Chains,
     /// The [`Part::object_bytes`] of the checkpoint at `after`.
@@ -151,6 +162,12 @@ impl Save {
         self.chains.keys().any(|vnode| *vnode != Vnode::SHARED && self.is_leaving(*vnode))
     }
 
+    /// Packed.
+    fn tail_bytes(&self) -> u64 {
+        let links = self.tails.iter().flat_map(|(_, tails)| tails.values().flatten());
+        BTreeMap::from_iter(links.map(|link| (link.name, link.bytes.len() as u64))).into_values().sum()
+    }
+
     /// The room for what need not be written, beside this many bytes that must.
     fn spare_room(&self, needed_bytes: u64) -> u64 {
         let bytes = |room: Room| if self.frees_room { room.for_freeing } else { room.for_checkpoint };
@@ -173,13 +190,26 @@ impl Save {
         if swept.is_empty() { self.fitting(rewrite::due(self, links_max, &size), &size) } else { swept }
     }
 
-    pub fn capture(mut self, engine: &mut dyn Engine) -> ControlFlow<Captured, Capturing> {
-        // Every member has the shared vnode, and the owner of vnode 0 saves it. The others let go of their chain for it,
-        // so whoever takes over as its writer starts a new one.
+    /// Every member has the shared vnode, and the owner of vnode 0 saves it. The others let go of their chain for it, so whoever
+    /// takes over as its writer starts a new one. Says whether this member is the writer.
+    fn settle_shared(&mut self) -> bool {
         let writes_shared = self.chains.contains_key(&Vnode(0));
         if !writes_shared {
             self.chains.insert(Vnode::SHARED, Chain::EMPTY);
         }
+        writes_shared
+    }
+
+    /// For a step that the tails reach. It needs nothing of the engine.
+    pub fn of_tails(mut self) -> Captured {
+        assert_eq!(self.tails.as_ref().map(|(relayed, _)| *relayed), Some(self.upto), "the tails have all changes");
+        self.settle_shared();
+        Captured { save: Save { changed_bytes: 0, chain_links_max: None, ..self }, ..Captured::default() }
+    }
+
+    pub fn capture(mut self, engine: &mut dyn Engine) -> ControlFlow<Captured, Capturing> {
+        let writes_shared = self.settle_shared();
+        self.summation = engine.summation();
         let is_any_leaving = self.is_any_leaving();
         if is_any_leaving && self.chains.keys().all(|vnode| self.is_leaving(*vnode)) {
             self.chain_links_max = None;
@@ -189,8 +219,8 @@ impl Save {
             whole.push(Vnode::SHARED);
         }
         whole.sort_unstable();
-        let capture =
-            engine.begin_save(self.after, self.upto, &whole, is_any_leaving || self.chain_links_max.is_none());
+        let after = self.tails.as_ref().map_or(self.after, |(relayed, _)| *relayed);
+        let capture = engine.begin_save(after, self.upto, &whole, is_any_leaving || self.chain_links_max.is_none());
         Capturing { save: self, whole }.take(capture, engine)
     }
 }
@@ -211,13 +241,14 @@ impl Capturing {
         let changes = sections.iter().filter(|(vnode, _)| whole.binary_search(vnode).is_err());
         save.changed_bytes = changes.map(|(_, section)| section.len() as u64).sum();
         for vnode in whole {
+            save.tails.iter_mut().for_each(|(_, tails)| drop(tails.remove(&vnode)));
             let chain = save.chains.entry(vnode).or_insert(Chain::EMPTY);
             *chain = Chain { runs: std::mem::take(&mut chain.runs), ..Chain::EMPTY };
         }
         let state_bytes = save.chains.keys().map(|vnode| engine.size(*vnode)).sum();
         let is_cheaper = |links_max| merge::is_cheaper_than_rewriting(save.changed_bytes, state_bytes, links_max);
         ControlFlow::Break(Captured {
-            may_merge: !is_any_leaving && save.chain_links_max.is_some_and(is_cheaper),
+            may_merge: !is_any_leaving && save.tails.is_none() && save.chain_links_max.is_some_and(is_cheaper),
             save,
             sections,
             flushes: capture.jobs,
@@ -234,7 +265,8 @@ impl Captured {
 
     /// How long its upload may take before that counts as waiting for the store.
     pub fn allowance(&self) -> Duration {
-        let bytes = self.sections.values().map(Bytes::len).sum::<usize>() as u64 + self.flush_bytes;
+        let bytes =
+            self.sections.values().map(Bytes::len).sum::<usize>() as u64 + self.flush_bytes + self.save.tail_bytes();
         UPLOAD_ALLOWANCE_MIN + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_SECOND_MIN)
     }
 
@@ -242,12 +274,15 @@ impl Captured {
     pub async fn upload(self, destination: Destination) -> Result<Part, RunError> {
         let section_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>();
         let (spare_room, frees_room) = (self.save.spare_room(section_bytes + self.flush_bytes), self.save.frees_room);
+        let tail_bytes = self.save.tail_bytes();
         let Save {
+            tails,
+            summation,
             upto: step @ Step { epoch: upto, .. },
             late_rows,
             mut chains,
             mut object_bytes,
-            changed_bytes,
+            mut changed_bytes,
             chain_links_max,
             merged,
             pending,
@@ -262,27 +297,48 @@ impl Captured {
             runs.extend(&change.added);
         }
         let rewritten_bytes = section_bytes - changed_bytes;
-        // What each vnode's new link consists of, in order.
-        let mut pieces: BTreeMap<Vnode, Vec<Section>> = BTreeMap::new();
+        let mut pieces: BTreeMap<Vnode, Piece> = BTreeMap::new();
+        for (vnode, tail) in tails.into_iter().flat_map(|(_, tails)| tails).filter(|(_, tail)| !tail.is_empty()) {
+            pieces.entry(vnode).or_default().tail = tail;
+        }
         let edits: Vec<_> = changes.iter().map(|change| (change.vnode, change.section.clone())).collect();
         for (vnode, section) in self.sections.into_iter().chain(edits) {
             let chain = chains.entry(vnode).or_insert(Chain::EMPTY);
-            if chain.links.is_empty() {
-                chain.since = upto;
-            }
             chain.bytes = chain.bytes.saturating_add((link::HEAD_BYTES + section.len()) as u64);
-            pieces.entry(vnode).or_default().push(Section { epoch: upto, bytes: section });
+            pieces.entry(vnode).or_default().newer.push(Section { epoch: upto, bytes: section });
+        }
+        for (_, chain) in
+            chains.iter_mut().filter(|(vnode, chain)| chain.links.is_empty() && pieces.contains_key(vnode))
+        {
+            chain.since = upto;
         }
         let mut copied_bytes = 0;
         if self.may_merge {
             for (vnode, older) in merge::take_newest(&store, &mut chains, spare_room).await {
                 copied_bytes += older.stored_bytes;
-                pieces.entry(vnode).or_default().splice(..0, older.sections);
+                pieces.entry(vnode).or_default().older = older.sections;
             }
         }
-        let mut pieces = Vec::from_iter(pieces);
+        let (mut pieces, mut shares) = (Vec::from_iter(pieces), Vec::new());
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.position_of(*vnode));
-        let links = pack(Packer::new(changed_bytes), pieces, &destination.arrangement).await;
+        let packers = destination.packers.min(((section_bytes + tail_bytes) / PACKER_BYTES_MIN) as usize);
+        let share = pieces.len().div_ceil(packers.max(1));
+        while !pieces.is_empty() {
+            let (packer, pieces) =
+                (Packer::new(changed_bytes + tail_bytes), pieces.drain(..share.min(pieces.len())).collect());
+            shares.push(packing::aside_if(
+                packers > 0,
+                packing::pack(packer, pieces, summation, destination.arrangement.clone()),
+            ));
+        }
+        let mut links = Vec::new();
+        for packed in futures::future::try_join_all(shares).await? {
+            links.extend(packed.links);
+            for (vnode, bytes) in packed.tail_bytes {
+                chains.entry(vnode).and_modify(|chain| chain.bytes = chain.bytes.saturating_add(bytes));
+                changed_bytes += bytes;
+            }
+        }
         let link_bytes: u64 = links.iter().map(|(link, _)| link.size() as u64).sum();
         let object_bytes_max = match store.is_directory() {
             true => (link_bytes / OBJECTS).clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
@@ -322,23 +378,6 @@ impl Captured {
             adoption,
         })
     }
-}
-
-/// Packs the vnodes' sections into links, in this order, and gives each link with its vnodes.
-async fn pack(
-    mut packer: Packer,
-    pieces: Vec<(Vnode, Vec<Section>)>,
-    arrangement: &Arrangement,
-) -> Vec<(Block, Vec<Vnode>)> {
-    let (mut links, mut pieces) = (Vec::new(), pieces.into_iter().peekable());
-    while let Some((vnode, sections)) = pieces.next() {
-        packer.add(vnode, &sections).await;
-        let ends_group = |next: Vnode| arrangement.group_of(next) != arrangement.group_of(vnode);
-        if pieces.peek().is_none_or(|(next, _)| packer.is_full(ends_group(*next))) {
-            links.push(packer.take().await);
-        }
-    }
-    links
 }
 
 #[cfg(test)]
@@ -394,7 +433,7 @@ mod tests {
         let links = &chains[&VNODE].links;
         assert!(links.len() < 16, "{} links", links.len());
         for have in 0..=100 {
-            let lack = Lack { vnode: VNODE, chain: chains[&VNODE].clone(), have: Some(Epoch(have.into())) };
+            let lack = Lack { have: Some(Epoch(have.into())), ..Lack::whole(VNODE, chains[&VNODE].clone()) };
             let mut reads =
                 crate::loader::read_group(crate::shelf::Shelf::new(store.clone(), 1), vec![lack], Arc::default());
             let read = futures::StreamExt::next(&mut reads).await.unwrap().unwrap();

@@ -32,6 +32,8 @@ pub struct Destination {
     cache: Option<Arc<DiskCache>>,
     object_bytes: u64,
     jobs_max: usize,
+    /// How many threads may pack links. With none, the worker's own does.
+    pub packers: usize,
 }
 
 impl Destination {
@@ -42,6 +44,7 @@ impl Destination {
             arrangement,
             draft,
             cache: config.cache.clone(),
+            packers: if config.cache.is_some() { usize::from(config.threads).div_ceil(2) } else { 0 },
             object_bytes: share.clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
             jobs_max: (JOBS_MIN + config.memory_budget / BUDGET_BYTES_PER_JOB) as usize,
         }
