@@ -23,6 +23,8 @@ use crate::seal::Admission;
 const EPOCHS_MAX: u64 = 600;
 /// A relay of a finished epoch that has not settled after this long has been lost.
 const LOST_AFTER: Duration = Duration::from_secs(3);
+/// An epoch that takes this long may need checkpoints between its steps, for which members pause only once one is ordered.
+const LARGE_EPOCH: Duration = Duration::from_secs(2);
 /// Relays go on for this long while a checkpoint is being written. Without them, admission soon holds producers back.
 const SAVING_MAX: Duration = Duration::from_secs(15);
 /// A stop or a fork waits this long for the members to save what they have relayed.
@@ -113,6 +115,7 @@ impl Steering {
             && !members.stopped_tables.iter().any(|stop| stop.is_stopped())
             && !self.is_rebalancing()
             && !admission.needs_checkpoint()
+            && admission.standstill(now) < LARGE_EPOCH
             && self.relays.paused_until.is_none_or(|until| now >= until)
             && !self.relays.is_lost(now, ledger)
             && !members.workers.iter().filter_map(|worker| self.roster.process(worker)).any(is_pressed)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Next};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Next, Summation};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::step::{Remaining, Step};
@@ -392,6 +392,12 @@ impl Engine for Model {
         }
         let jobs = vec![Runs::flush(changes, upto)];
         Some(Capture { sections: sections.into_iter().collect(), flushed, jobs, ..Capture::default() })
+    }
+
+    fn summation(&self) -> Option<Summation> {
+        let sum: Summation =
+            |sections| Some(encode(&Vec::from_iter(sections.iter().flat_map(|it| decode::<Vec<Change>>(it)))));
+        self.runs.is_none().then_some(sum)
     }
 
     fn plan_merges(&mut self, _sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {
