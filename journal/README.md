@@ -1151,3 +1151,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
 - [5390](5390-unpacking-goes-by-the-unpacked-size.md) Unpacking goes by the unpacked size
 - [5480](5480-no-step-as-large-as-the-state.md) No step as large as the state
+- [5240](5240-one-planner-places-the-work.md) One planner places the work
+- [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
