@@ -112,6 +112,12 @@ async fn delicate_moment(world: &World) {
 
 /// Mostly one host, and the leader more often than its turn. Sometimes many, or all.
 fn victims(world: &World, dice: &mut Dice) -> BTreeSet<Host> {
+    if world.scenario.aims_at_workers && dice.chance(0.8) {
+        let workers = world.hosts(Some(Role::Worker));
+        let mut victims = BTreeSet::from_iter((0..dice.pick(&[1, 1, 2, 3])).map(|_| dice.pick(&workers)));
+        victims.extend(world.leader().filter(|_| dice.chance(0.15)));
+        return victims;
+    }
     match dice.within(0..20) {
         0 => world.hosts(None).into_iter().collect(),
         1..4 => world.hosts(None).into_iter().filter(|_| dice.chance(0.4)).collect(),
@@ -132,7 +138,7 @@ impl Strike {
         let fault = dice.pick(&world.scenario.faults);
         let is_general = fault == Fault::Store && dice.chance(0.5);
         let hosts = if is_general { world.hosts(None).into_iter().collect() } else { victims(world, dice) };
-        let lasts = dice.span(FAULT_MAX);
+        let lasts = dice.span(if world.scenario.aims_at_workers { FAULT_MAX / 4 } else { FAULT_MAX });
         // Slowness takes a few seconds to be noticed.
         let lasts = if fault == Fault::Slow { FAULT_MAX - lasts } else { lasts };
         let across = dice.pick(&world.hosts((fault == Fault::SlowLink).then_some(Role::Worker)));

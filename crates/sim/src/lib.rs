@@ -52,6 +52,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// In every kind of run, the seeds from this one on have twins even in the smallest pools.
 pub const TWIN_SEEDS: u64 = 1_000_000_000;
+/// These are made for relays: workers die alone and together, with calm in between.
+pub const RELAY_SEEDS: std::ops::Range<u64> = 900_000_000..TWIN_SEEDS;
 /// Seeds that differ by a multiple of this have the same scenario and the same storm, but other delays. That helps to find a
 /// race again after a change to the code has hidden it.
 pub const VARIATION: u64 = 1_000_000_000_000;

@@ -12,7 +12,7 @@ use tracing_subscriber::fmt::format::Writer;
 /// Simulates Freshet clusters under faults, and checks all that their clients see.
 #[derive(Parser)]
 struct Flags {
-    /// The first seed. From 1000000000 on, even the smallest pools have twins
+    /// The first seed. From 900000000 on, workers die between relays. From 1000000000 on, even the smallest pools have twins
     seed: u64,
     /// How many seeds to run
     #[arg(long, default_value_t = 1)]

@@ -47,6 +47,8 @@ pub struct Scenario {
     pub storm: Duration,
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
+    /// Whether most faults are short, and hit one worker or a few at once.
+    pub aims_at_workers: bool,
 
     pub producers: usize,
     pub producer_pause: Duration,
@@ -109,6 +111,7 @@ impl Scenario {
 
             storm: seconds(if workers < 20 { dice.pick(&[10, 20, 40]) } else { 10 }),
             faults: Fault::ALL.into_iter().filter(|_| dice.chance(share)).collect(),
+            aims_at_workers: false,
             fault_gap: seconds(dice.pick(&[3, 8, 16])),
 
             producers: dice.within(1..=4),
@@ -132,7 +135,28 @@ impl Scenario {
         // This draw is spare. Without it, every seed that a test names would have another run, and the test of
         // floods would meet the known issue of journal 5370.
         dice.pick(&[(); 3]);
-        scenario
+        if crate::RELAY_SEEDS.contains(&dice.seed) { scenario.for_relays(dice) } else { scenario }
+    }
+
+    /// A team relays only after a calm second or two, and resumes only if a fault comes before its next checkpoint.
+    fn for_relays(mut self, dice: &mut Dice) -> Scenario {
+        self.faults.truncate(dice.pick(&[0, 3, usize::MAX]));
+        self.faults
+            .extend([Fault::Kill, Fault::Kill, Fault::PowerLoss, Fault::Pause].repeat(1 + self.faults.len() / 6));
+        Scenario {
+            workers: self.workers.max(dice.within(3..=6)),
+            workers_per_machine: dice.pick(&[1, 1, 2]),
+            aims_at_workers: true,
+            store_latency: self.store_latency.min(Duration::from_millis(20)),
+            storm: self.storm.max(Duration::from_secs(20)),
+            fault_gap: Duration::from_secs(dice.pick(&[5, 10])),
+            producer_pause: Duration::from_millis(100),
+            admin_pause: Duration::from_secs(20),
+            row_weight: 1,
+            checkpoint_interval: Duration::from_millis(200),
+            checkpoint_stretch: 1,
+            ..self
+        }
     }
 
     /// Where the clocks agree, this host's is a day ahead. It is one of the first few, which are mostly coordinators.
@@ -242,7 +266,7 @@ impl Scenario {
         let config = freshet_coordinator::Config {
             move_lag: if self.uneven { usual.move_lag / 1000.0 } else { usual.move_lag },
             cold_bytes_max: if self.checkpoint_stretch > 1 && self.gateways == 1 { usual.cold_bytes_max } else { 0 },
-            relayed_for: checkpoint_interval * if self.chain_links_max == 64 { 30 } else { 6 },
+            relayed_for: checkpoint_interval * if self.chain_links_max > 2 { 30 } else { 10 },
             forces_twins: self.early_twins && self.gateways > 1,
             twins_from_workers: if self.early_twins { Some(2) } else { usual.twins_from_workers },
             step_fuel: Some(self.step_fuel),
