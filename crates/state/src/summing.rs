@@ -65,3 +65,39 @@ pub fn sum_sections(sections: &[Bytes]) -> Result<Vec<u8>, Malformed> {
     }
     Ok(out)
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::NodeId;
+    use freshet_protocol::{Epoch, Vnode};
+
+    use super::*;
+    use crate::{Key, State};
+
+    #[test]
+    fn a_sum_has_each_key_once_and_removes_what_was_there_before() {
+        let (mut state, mut copy, key) = (State::default(), State::default(), |bytes| Key::new(Vnode(3), bytes));
+        state.tables(NodeId(1), Epoch(1)).map(0).put(key(b"gone"), b"old");
+        copy.load(Vnode(3), true, &[state.save(Epoch(0), Epoch(1), &[]).remove(0).1]).unwrap();
+        let mut sections = Vec::new();
+        for epoch in 2..50u8 {
+            let tables = state.tables(NodeId(1), Epoch(epoch.into()));
+            tables.map(0).put(key(b"count"), &[epoch]);
+            if epoch == 7 {
+                tables.map(0).put(key(b"gone"), b"again")
+            } else {
+                tables.map(0).remove(key(b"gone"))
+            }
+            tables.index(0).add(key(b"rows"), &[epoch], 1);
+            tables.index(0).add(key(b"rows"), &[epoch - 1], -1);
+            sections.push(state.save(Epoch(u64::from(epoch) - 1), Epoch(epoch.into()), &[]).remove(0).1);
+        }
+        let sum = sum_sections(&sections).unwrap();
+        assert!(sum.len() < 2 * sections[0].len(), "{} bytes", sum.len());
+        copy.load(Vnode(3), false, &[sum.into()]).unwrap();
+        let tables = copy.tables(NodeId(1), Epoch(50));
+        let (map, index) = (tables.map(0), tables.index(0));
+        assert_eq!([map.get(key(b"count")), map.get(key(b"gone"))], [Some(&[49][..]), None]);
+        assert_eq!(Vec::from_iter(index.rows(key(b"rows")).iter()), [(&[1][..], -1), (&[49][..], 1)]);
+    }
+}

@@ -107,6 +107,14 @@ fn a_flood_of_sound_rows_stops_no_view() {
     assert_all_pass(twin_seeds(2), freshet_sim::run_with_flood);
 }
 
+#[test]
+fn every_promise_holds_while_owners_and_successors_die_between_relays() {
+    let seeds = |count| freshet_sim::RELAY_SEEDS.start..freshet_sim::RELAY_SEEDS.start + count;
+    assert_all_pass(seeds(48), |seed| freshet_sim::run(seed, None));
+    assert_all_pass(seeds(24), |seed| run_with_runaways(seed, None));
+    assert_all_pass(seeds(4), |seed| run_with_teams(seed, None));
+}
+
 fn twin_seeds(count: u64) -> Range<u64> {
     freshet_sim::TWIN_SEEDS..freshet_sim::TWIN_SEEDS + count
 }
