@@ -38,3 +38,42 @@ Tails of two histories must never meet, since a replay may leave a kernel's fact
 
 If an owner and all successors of one of its vnodes are lost, a member asks in vain for 1.6 s. The next generation then starts from the checkpoint, and **every member loads its state from the store**, at about 10 s a GiB for each thread.
 It replays at most 15 s of work, or 30 s of input, and what came while the next checkpoint was being written. A team that is 70% busy is fresh again after about 50 s, and 3.3 times the load.
+
+## Measured
+
+Each figure is from one run on a machine with a load of 50 to 140 on 32 cores, so trust the bytes more than the times. The builds also differ by a day's other work on the engine.
+
+`recovery.py --events 6e6 --runs 2`, with three workers of one thread and 0.7 GiB each. The last column ran at 3,000 events a second around the faults, and the others at 4,000.
+
+| | 6e37a777 | With copies | With relays too |
+| --- | --- | --- | --- |
+| Bytes that the workers wrote for an event of the flood | 372 | 371, 386 | 172 |
+| Their CPU time for it, µs | 37 | 44, 42 | 34 |
+| Worst freshness after a kill, s | 5.65, 4.43 | 2.32, 1.85, 2.05 | 0.84, 0.95 |
+| The same after a freeze | | | 1.68 |
+
+Courier's form that runs for ever ran for 400 s at 5,000 events a second on four workers, through five kills of workers and one of the leader. All 150 views that were checked equalled the oracle's. It wrote 566 bytes an event with all those faults.
+In its calm stretches one worker's checkpoints came to about 400 bytes an event, 20 s apart, and its relays to about 1,100 on the network. **So a quarter of the 1,200 to 1,500 bytes of 8af3d21d is not reached in that form.** Sums keep the removal of a key that came and went, and all recent changes.
+When two of the four workers were killed together, the team fell back to the store, and results were up to 12.8 s late. A single kill cost 2.1 and 2.7 s there.
+
+By estimate the CPU time was to stay level, since a byte is now packed twice and sent. A relay has zstd's level -4. Packing has moved off the worker's network thread.
+
+## The simulator
+
+Its usual storms hardly tested this: twelve seeds had 225 relays, and not one generation resumed. Catalogs and members change too often there. The seeds from 900,000,000 on are made for it.
+
+| Mode, of those seeds | Seeds | Relays | Generations that resumed | Reports of missing tails | Checkpoints before a stop |
+| --- | --- | --- | --- | --- | --- |
+| the plain one | 48 | 16,742 | 65 | 40 | 0 |
+| `--runaways` | 32 | 1,025 | 5 | 1 | 29 |
+| `--stops` | 16 | 490 | 7 | 3 | 4 |
+
+None failed, nor did 40 ordinary seeds in each of the seven modes with the model.
+
+## What remains before it lands
+
+- Several hundred of those seeds in each mode. The modes with SQL take 15 to 40 CPU-seconds a seed, and those with sinks, forks, teams and changes have not run with relays at all. Nor has any run had several threads on the engine that runs stages concurrently.
+- The audit's blackouts and power cuts. Their state is too small for relays, so they need a scenario with about 50 MiB on each worker.
+- A tester who did not write it. `Holdings::start`, `Holdings::lack` and `saves_before_stop` are where a mistake would do harm.
+- A new leader does not know the successors, so its first checkpoint is not relayed, and all copies are loaded again.
+- A member that lacks tails waits 1.6 s even if all others have answered.
