@@ -143,9 +143,11 @@ impl Scenario {
         self.faults.truncate(dice.pick(&[0, 3, usize::MAX]));
         self.faults
             .extend([Fault::Kill, Fault::Kill, Fault::PowerLoss, Fault::Pause].repeat(1 + self.faults.len() / 6));
+        let workers = self.workers.max(dice.within(3..=6));
         Scenario {
-            workers: self.workers.max(dice.within(3..=6)),
-            workers_per_machine: dice.pick(&[1, 1, 2]),
+            workers,
+            // Each of three pools needs a machine.
+            workers_per_machine: dice.pick(&[1, 1, 2]).min(workers / 3),
             aims_at_workers: true,
             store_latency: self.store_latency.min(Duration::from_millis(20)),
             storm: self.storm.max(Duration::from_secs(20)),
