@@ -118,14 +118,18 @@ impl Holdings {
         self.version += 1;
         let (checkpoint, start) = (assignment.checkpoint.step, assignment.start());
         let trusted = if was_member { start } else { checkpoint };
-        self.tails.retain(|_, upto| upto <= trusted);
+        // A generation that it has missed may have computed the epochs before the checkpoint anew.
+        let has_kept_up = was_member || self.checkpoint == checkpoint;
+        let is_trusted = |relay: Step| has_kept_up && relay <= trusted;
+        self.tails.retain(|_, upto| is_trusted(upto));
         let owns = |vnode: Vnode| vnode == Vnode::SHARED || assignment.owners[vnode.index()] == assignment.me;
         self.held.retain(|&vnode, held| {
             if !held.owned {
-                return held.at == held.checkpoint || held.at <= trusted;
+                return held.at == held.checkpoint || is_trusted(held.at);
             }
-            // An owned vnode has run on from where it stands, and the engine can step back only to the start.
-            let has_passed = held.at == start || held.at < start && start <= self.relayed;
+            // An owned vnode has run on from where it stands, and the engine can step back only to the start. One that
+            // stands before the last generation's start was still to be loaded.
+            let has_passed = held.at == start || self.start <= held.at && held.at < start && start <= self.relayed;
             let is_wanted = owns(vnode) || keeps_copies && held.chain.runs.is_empty();
             held.at = start;
             is_wanted && held.checkpoint == checkpoint && has_passed && start == trusted && self.forgotten <= start
@@ -252,5 +256,60 @@ impl Holdings {
 
     pub fn owned_chains(&self) -> BTreeMap<Vnode, Chain> {
         self.held.iter().filter(|(_, held)| held.owned).map(|(&vnode, held)| (vnode, held.chain.clone())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::relay::{Delta, Resume};
+    use freshet_protocol::{Generation, Kind};
+
+    use super::*;
+    use crate::tests_of_holdings::assignment;
+
+    const COPY: Vnode = Vnode(1);
+
+    fn step(epoch: u64) -> Step {
+        Epoch(epoch).into()
+    }
+
+    fn start(holdings: &mut Holdings, owned: &[Vnode], checkpoint: u64, resume: Option<u64>) -> Vec<Vnode> {
+        let resume = resume.map(|epoch| (Resume { epoch: Epoch(epoch), after: Generation(1) }, Vec::new()));
+        let (sources, was_member) = (Sources { step: step(checkpoint), indexes: Vec::new() }, resume.is_some());
+        holdings.start(&Assignment { resume, ..assignment(Generation(2), owned, sources) }, true, was_member)
+    }
+
+    fn lack(holdings: &Holdings, checkpoint: u64, upto: u64) -> Lack {
+        let link = Extent { object: ObjectKey { kind: Kind::State, born: Epoch(10), nonce: 0 }, offset: 0, len: 1 };
+        let chain = Chain { since: Epoch(10), links: vec![link], ..Chain::EMPTY };
+        holdings.lack(COPY, chain, step(checkpoint), step(upto))
+    }
+
+    /// It has the relays from a checkpoint at epoch 10 to epoch 30, and its copy stands at the one of epoch 20.
+    fn successor() -> Holdings {
+        let mut holdings = Holdings::default();
+        start(&mut holdings, &[], 10, None);
+        for (after, upto) in [(10, 20), (20, 30)] {
+            holdings.tails.add(&Delta { after: step(after), upto: step(upto), vnodes: vec![COPY], link: None });
+        }
+        holdings.relayed = step(30);
+        holdings.loaded(lack(&holdings, 10, 20));
+        holdings
+    }
+
+    #[test]
+    fn a_copy_that_was_not_brought_to_the_relay_is_not_there_after_a_second_fault() {
+        let mut holdings = successor();
+        for _ in 0..2 {
+            start(&mut holdings, &[COPY], 10, Some(30));
+            assert!(!holdings.is_at(COPY, step(10), step(30)));
+        }
+    }
+
+    #[test]
+    fn a_worker_that_has_missed_a_checkpoint_trusts_no_relay() {
+        let mut holdings = successor();
+        assert_eq!(start(&mut holdings, &[COPY], 30, None), []);
+        assert_eq!(lack(&holdings, 30, 30).have, None);
     }
 }

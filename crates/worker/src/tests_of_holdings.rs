@@ -12,7 +12,7 @@ use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::step::Step;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Kind, Rank, Stage, Term, Vnode};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Generation, Kind, Rank, Stage, Term, Vnode};
 use freshet_store::{Block, Store};
 use object_store::memory::InMemory;
 
@@ -93,6 +93,28 @@ impl Compute for mpsc::Sender<Job> {
     }
 }
 
+/// For the first of two members.
+pub fn assignment(generation: Generation, owned: &[Vnode], checkpoint: Sources) -> Assignment {
+    Assignment {
+        generation,
+        me: Rank(0),
+        topology: Topology { hub_of: vec![Rank(0); 2] },
+        peers: Vec::new(),
+        failure_timeout: Default::default(),
+        owners: Vnode::all().map(|vnode| Rank((!owned.contains(&vnode)).into())).collect(),
+        stopped_since: Default::default(),
+        stopped: Vec::new(),
+        stopped_tables: Vec::new(),
+        is_frugal: false,
+        forked_for: Vec::new(),
+        checkpoint,
+        resume: None,
+        part: None,
+        catalog: CatalogRef::default(),
+        built: CatalogVersion(0),
+    }
+}
+
 struct Bench {
     worker: Worker,
     engine: Filled,
@@ -124,24 +146,8 @@ impl Bench {
 
     /// The worker is to own these, and is told where to find those.
     fn start(&mut self, owned: &[Vnode], listed: &[Vnode]) {
-        self.worker.obey(Order::Start(Box::new(Assignment {
-            generation: self.worker.generation.next(),
-            me: Rank(0),
-            topology: Topology { hub_of: vec![Rank(0); 2] },
-            peers: Vec::new(),
-            failure_timeout: Default::default(),
-            owners: Vnode::all().map(|vnode| Rank((!owned.contains(&vnode)).into())).collect(),
-            stopped_since: Default::default(),
-            stopped: Vec::new(),
-            stopped_tables: Vec::new(),
-            is_frugal: false,
-            forked_for: Vec::new(),
-            checkpoint: self.sources(&[listed, &[Vnode::SHARED]].concat()),
-            resume: None,
-            part: None,
-            catalog: CatalogRef::default(),
-            built: CatalogVersion(0),
-        })));
+        let checkpoint = self.sources(&[listed, &[Vnode::SHARED]].concat());
+        self.worker.obey(Order::Start(Box::new(assignment(self.worker.generation.next(), owned, checkpoint))));
     }
 
     async fn hear_from_store(&mut self) {
