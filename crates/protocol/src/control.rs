@@ -64,6 +64,8 @@ pub struct Progress {
     pub late_rows: u64,
     pub saved: Option<Saved>,
     pub relayed: Option<Relayed>,
+    /// As in the last [`Order::Relayed`]. A new leader learns it from here, since it may never hear from all members.
+    pub settled: Option<Relayed>,
     /// The members have agreed to go no further than this step of an unfinished epoch until it is in a checkpoint.
     pub paused: Option<Step>,
     pub fault: Option<Fault>,
@@ -252,7 +254,7 @@ pub enum Order {
     SaveRelayed(Epoch),
     Relay(RelayOrder),
     /// All members have relayed this epoch, so the next generation starts from there, or from the checkpoint with a reload.
-    Relayed(Epoch),
+    Relayed(Relayed),
     /// The log has named this part of yours in a checkpoint.
     Committed(Extent),
     Host(Hosting),
@@ -295,6 +297,13 @@ pub struct SaveOrder {
     pub is_moving: bool,
     /// The members upload one after another over this long, so that the epochs' reads do not queue behind a burst.
     pub spread: Duration,
+}
+
+impl SaveOrder {
+    /// For nothing but the changes, at once.
+    pub fn urgent(step: Step) -> SaveOrder {
+        SaveOrder { step, compact: false, is_moving: false, spread: Duration::ZERO }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use crate::{Address, Epoch, Extent, Generation, Rank, Vnode};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RelayOrder {
     pub epoch: Epoch,
-    /// Who is to get which of your vnodes. All of them also get [`Vnode::SHARED`], if you save that.
+    /// Who is to get which of your vnodes. [`Vnode::SHARED`] goes with vnode 0.
     pub heirs: Vec<(Rank, Address, Vec<Vnode>)>,
     /// What the others will send you.
     pub inherited: Vec<Vnode>,
@@ -52,6 +52,8 @@ pub struct Delta {
 pub struct Link {
     /// A name that no other link has.
     pub name: Extent,
+    /// The mean size of its sections, unpacked.
+    pub section_bytes: u32,
     pub bytes: Bytes,
 }
 

@@ -36,6 +36,8 @@ const ROUND: Duration = Duration::from_secs(1);
 /// That falls to one part in so many as it gets from the first of these shares of busy time to the second.
 const BUSY_PARTS: f32 = 8.0;
 const BUSY: [f32; 2] = [0.6, 0.8];
+/// The tails' peak is remembered for about so many rounds, which span several checkpoints.
+const TAIL_ROUNDS: u64 = 200;
 
 /// An [`Inheritance`] whose chains have been read.
 #[derive(Default)]
@@ -67,6 +69,8 @@ pub struct Copies {
     pub is_metered: bool,
     /// The share of the last second or two for which the engine was busy.
     busy: f32,
+    /// The recent peak of [`crate::tails::Tails::section_bytes`].
+    tail_bytes: u64,
     /// Whether the heritage is of the generation before, so that no copies are to be added.
     is_frozen: bool,
     /// Whether the heritage is waiting for a round.
@@ -80,6 +84,8 @@ struct Room {
     new_bytes: u64,
     /// The size of the sections of one loss that may stay packed.
     packed_bytes: u64,
+    /// What its tail adds to each vnode's.
+    tail_bytes: u64,
 }
 
 impl Heritage {
@@ -88,7 +94,9 @@ impl Heritage {
         let bytes = |vnode: &Vnode| self.chains[vnode].bytes.min(u64::from(u32::MAX));
         // One that has sorted runs would need them in the cache, as if it were owned.
         let can_load = |vnode: &Vnode| self.chains[vnode].runs.is_empty() && !self.chains[vnode].links.is_empty();
-        let is_large = |loss: &&Vec<Vnode>| loss.iter().map(bytes).sum::<u64>() > room.packed_bytes / 2;
+        let tail_bytes = room.tail_bytes;
+        let to_unpack = |vnode: &Vnode| bytes(vnode) + tail_bytes;
+        let is_large = |loss: &&Vec<Vnode>| loss.iter().map(to_unpack).sum::<u64>() > room.packed_bytes / 2;
         let worthwhile = BTreeSet::from_iter(self.losses.iter().filter(is_large).flatten().copied().filter(can_load));
         loaded.retain(|vnode| worthwhile.contains(vnode));
         if room.memory < 0 {
@@ -100,10 +108,10 @@ impl Heritage {
             return false;
         }
         for loss in &self.losses {
-            let mut packed: u64 = loss.iter().filter(|vnode| !loaded.contains(vnode)).map(bytes).sum();
+            let mut packed: u64 = loss.iter().filter(|vnode| !loaded.contains(vnode)).map(to_unpack).sum();
             for vnode in loss.iter().filter(|vnode| can_load(vnode)) {
                 // A table's buckets and spare room come to about two thirds of its records.
-                let (bytes, memory) = (bytes(vnode), bytes(vnode) as i64 * 5 / 3);
+                let (bytes, memory) = (to_unpack(vnode), bytes(vnode) as i64 * 5 / 3);
                 if packed <= room.packed_bytes || memory > room.memory {
                     break;
                 } else if room.new_bytes == 0 {
@@ -184,6 +192,7 @@ impl Copies {
             loaded: holdings.preloads().collect(),
             heritage,
             busy: 1.0,
+            tail_bytes: self.tail_bytes,
             is_new: resumes,
             is_frozen: resumes,
             ..Copies::default()
@@ -235,10 +244,12 @@ impl Worker {
         let threads = u64::from(config.threads);
         let spare = ((BUSY[1] - copies.busy) / (BUSY[1] - BUSY[0])).clamp(BUSY_PARTS.recip(), 1.0);
         let new_bytes = (NEW_BYTES_PER_THREAD * threads) as f32 * if member.is_some() { spare } else { 1.0 };
+        copies.tail_bytes = holdings.tails.section_bytes().max(copies.tail_bytes - copies.tail_bytes / TAIL_ROUNDS);
         let mut room = Room {
             memory: (share(GROWING_PERCENT) - used).max(if must_shrink { i64::MIN } else { 0 }),
             new_bytes: if may_grow && !copies.is_frozen { new_bytes as u64 } else { 0 },
             packed_bytes: config.packed_bytes_per_thread * threads,
+            tail_bytes: copies.tail_bytes,
         };
         let Copies { heritage, loaded, hosted, .. } = copies;
         loaded.retain(|vnode| holdings.has_preload(*vnode));
@@ -289,11 +300,15 @@ mod tests {
 
     #[test]
     fn the_more_can_be_unpacked_in_time_the_less_is_loaded() {
-        let loaded_and_packed = |packed_bytes| {
-            let (heritage, mut loaded) = (heritage(), BTreeSet::new());
-            assert!(!heritage.choose(&mut loaded, &mut Room { memory: 1 << 30, new_bytes: 1 << 30, packed_bytes }));
-            (loaded.len(), heritage.packed(&loaded, packed_bytes).count())
-        };
+        let loaded_and_packed =
+            |packed_bytes| {
+                let (heritage, mut loaded) = (heritage(), BTreeSet::new());
+                assert!(!heritage.choose(
+                    &mut loaded,
+                    &mut Room { memory: 1 << 30, new_bytes: 1 << 30, packed_bytes, tail_bytes: 0 }
+                ));
+                (loaded.len(), heritage.packed(&loaded, packed_bytes).count())
+            };
         assert_eq!([0, 3000, 15_000].map(loaded_and_packed), [(100, 0), (80, 20), (0, 100)]);
     }
 
@@ -301,7 +316,10 @@ mod tests {
     fn copies_grow_by_rounds_and_keep_to_the_spare_memory() {
         let (heritage, mut loaded) = (heritage(), BTreeSet::new());
         let mut round = |memory, new_bytes| {
-            (heritage.choose(&mut loaded, &mut Room { memory, new_bytes, packed_bytes: 0 }), loaded.len())
+            (
+                heritage.choose(&mut loaded, &mut Room { memory, new_bytes, packed_bytes: 0, tail_bytes: 0 }),
+                loaded.len(),
+            )
         };
         assert_eq!(
             [round(50_000, 3000), round(5000, 30_000), round(-1500, 3000)],

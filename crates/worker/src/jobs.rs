@@ -308,7 +308,7 @@ impl Worker {
         (member.save_ordered, member.save_pending, member.saving, member.upload_turn) =
             (step, None, None, Instant::now());
         self.give_up_part();
-        let save = self.plan_save(SaveOrder { step, compact: false, is_moving: false, spread: Duration::ZERO });
+        let save = self.plan_save(SaveOrder::urgent(step));
         self.computed(self.generation, Outcome::Captured(Save { summation: None, ..save }.of_tails()));
     }
 
@@ -396,7 +396,10 @@ impl Worker {
             return None;
         }
         let bytes_max = self.config.load_bytes_per_thread * usize::from(self.config.threads);
-        let parcel = self.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
+        // No epoch needs a turn while the owned vnodes are loaded, and a large vnode keeps only one thread busy.
+        let is_owned = self.member.as_ref().is_some_and(|member| !member.is_running());
+        let vnodes_min = if is_owned { 2 * usize::from(self.config.threads) - 1 } else { 1 };
+        let parcel = self.loader.as_mut()?.take(bytes_max, vnodes_min, &mut self.holdings)?;
         self.progress.loaded_bytes += parcel.bytes as u64;
         task(|engine| Outcome::Done(parcel.deliver(engine)))
     }
@@ -404,7 +407,7 @@ impl Worker {
     /// Up to so many times as much as [`Worker::load`].
     fn load_copies(&mut self, parcels: usize) -> Option<Task> {
         let bytes_max = parcels * self.config.load_bytes_per_thread * usize::from(self.config.threads);
-        let parcel = self.copies.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
+        let parcel = self.copies.loader.as_mut()?.take(bytes_max, 1, &mut self.holdings)?;
         task(|engine| Outcome::Done(parcel.deliver(engine)))
     }
 

@@ -7,6 +7,7 @@
 //! [`Compute`] one job at a time. What to do next is decided by `pipeline` (epochs), `holdings` (state), `peers`
 //! (links) and `questions` (results), none of which does any I/O.
 
+mod aside;
 mod barriers;
 mod cache;
 mod checkpoint;

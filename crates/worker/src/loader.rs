@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
-use crate::checkpoint::link::{Found, Unpacker};
+use crate::checkpoint::link::{Found, Unpacker, Wanted};
 use crate::holdings::{Holdings, Lack};
 use crate::shelf::Shelf;
 
@@ -80,9 +80,8 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
 /// Reads what these vnodes lack together, and yields each as soon as its sections are unpacked.
 pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<'static, Result<Read, StoreError>> {
     let read = async move {
-        let wanted = lacks.iter().map(|lack| (lack.vnode, lack.missing().to_vec())).collect();
-        let mut unpacker = Unpacker::read(&shelf, wanted, &bulk).await?;
-        unpacker.add_tails(lacks.iter().map(|lack| &lack.tail[..]));
+        let wanted = Vec::from_iter(lacks.iter().map(Lack::wanted));
+        let unpacker = Unpacker::read(&shelf, &wanted, &bulk).await?;
         Ok(stream::try_unfold((unpacker, lacks.into_iter()), async |(mut unpacker, mut lacks)| {
             let Some(lack) = lacks.next() else { return Ok(None) };
             Ok(Some((lack.met_by(unpacker.next().await?), (unpacker, lacks))))
@@ -120,10 +119,11 @@ impl Loader {
     }
 
     /// Makes these the only preloaded vnodes, beside the `others`. Owned vnodes are left alone, since they have run on from
-    /// their chains.
+    /// their chains. Those whose tails it has go on to `upto`.
     pub fn of_preloads(
         shelf: Shelf,
         mut preloads: Sources,
+        upto: Step,
         others: &BTreeSet<Vnode>,
         holdings: &Holdings,
         memory_budget: u64,
@@ -131,10 +131,9 @@ impl Loader {
         preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
         let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).chain(others).copied().collect();
         let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
-        let mut loader = Loader { staying, ..Loader::new(shelf, &preloads, preloads.step, holdings, memory_budget) };
+        let loader =
+            Loader { staying, ..Loader::new(shelf, &preloads, upto.max(preloads.step), holdings, memory_budget) };
         loader.bulk.set_can_wait(true);
-        // The heartbeats' thread waits for those that unpack. On a crowded machine, that would get a joiner judged as slow.
-        loader.shelf.threads = 1;
         loader
     }
 
@@ -148,9 +147,10 @@ impl Loader {
         holdings: &Holdings,
     ) -> Loader {
         let nothing = Sources { step, indexes: Vec::new() };
-        let group_bytes = COPIES_GROUP_BYTES * shelf.threads as u64;
-        let mut loader = Loader::of_preloads(shelf, nothing, staying, holdings, 0);
+        let group_bytes = COPIES_GROUP_BYTES * shelf.threads.max(1) as u64;
+        let mut loader = Loader::of_preloads(shelf, nothing, step, staying, holdings, 0);
         (loader.chains, loader.group_bytes) = (None, group_bytes);
+        loader.shelf.threads = loader.shelf.threads.min(1);
         loader.plan(lacks);
         loader
     }
@@ -216,9 +216,9 @@ impl Loader {
         self.unread = lacks.into_iter().filter(|lack| !begun.contains(&lack.vnode)).collect();
     }
 
-    /// Vnodes for one job, of about so many bytes. From now on they count as loaded, or as dismissed, so the job must be
-    /// the engine's next.
-    pub fn take(&mut self, bytes_max: usize, holdings: &mut Holdings) -> Option<Parcel> {
+    /// Vnodes for one job, of about so many bytes, or else so many as far as they have been read. From now on they count as
+    /// loaded, or as dismissed, so the job must be the engine's next.
+    pub fn take(&mut self, bytes_max: usize, vnodes_min: usize, holdings: &mut Holdings) -> Option<Parcel> {
         if let Some(staying) = self.staying.take() {
             let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new() };
             let loads = holdings.dismiss_preloads(&staying).into_iter().map(empty).collect();
@@ -229,7 +229,8 @@ impl Loader {
             return None;
         }
         let mut parcel = Parcel::default();
-        while let Some(Read { lack, load, stored_bytes }) = self.read.pop_front_if(|_| parcel.bytes < bytes_max) {
+        let has_room = |parcel: &Parcel| parcel.bytes < bytes_max || parcel.loads.len() < vnodes_min;
+        while let Some(Read { lack, load, stored_bytes }) = self.read.pop_front_if(|_| has_room(&parcel)) {
             self.pending_bytes -= lack.missing_bytes();
             parcel.bytes += stored_bytes;
             parcel.loads.push(load);
@@ -262,7 +263,7 @@ impl Parcel {
         let parts = restore.sources.indexes.iter();
         let chains = try_join_all(parts.map(|(index, vnodes)| read_chains(store.clone(), *index, vnodes.clone())));
         let lacks = chains.await?.into_iter().flatten().map(|(vnode, chain)| Lack::whole(vnode, chain));
-        let loads = read_group(Shelf::new(store.clone(), 1), lacks.collect(), Arc::default()).map_ok(|read| read.load);
+        let loads = read_group(Shelf::new(store.clone(), 0), lacks.collect(), Arc::default()).map_ok(|read| read.load);
         Ok((restore.kept, Parcel { loads: loads.try_collect().await?, bytes: 0 }))
     }
 
@@ -282,13 +283,18 @@ impl Lack {
         Read { lack: self, load, stored_bytes: found.stored_bytes }
     }
 
+    fn wanted(&self) -> Wanted<'_> {
+        Wanted { vnode: self.vnode, links: self.missing(), tail: &self.tail }
+    }
+
     fn missing(&self) -> &[Extent] {
         &self.chain.links[self.chain.links.partition_point(|link| Some(link.object.born) <= self.have)..]
     }
 
     /// About the size of the missing sections.
     fn missing_bytes(&self) -> u64 {
-        let links = (self.missing().len() + self.tail.len()) as u64;
-        (self.chain.bytes / self.chain.links.len().max(1) as u64).saturating_mul(links).min(GROUP_BYTES_MAX)
+        let stored =
+            (self.chain.bytes / self.chain.links.len().max(1) as u64).saturating_mul(self.missing().len() as u64);
+        self.tail.iter().fold(stored, |sum, link| sum.saturating_add(link.section_bytes.into())).min(GROUP_BYTES_MAX)
     }
 }

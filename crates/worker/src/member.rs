@@ -28,7 +28,7 @@ use crate::jobs::Saving;
 use crate::loader::Parcel;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline, Runnable};
-use crate::relaying::{Packed, Relaying};
+use crate::relaying::{Batch, Packing, Relaying};
 use crate::spilling::Merging;
 
 /// How often a damaged or missing object is tried again, in case it was misread or has been restored.
@@ -44,7 +44,8 @@ pub enum Io {
     /// An upload was given up for a later checkpoint, or what it had written was deleted.
     Superseded,
     Merged(Result<(), RunError>),
-    Packed(Packed),
+    /// The next batch of a relay, unless that has ended.
+    Packed(Option<Batch>, Packing),
 }
 
 pub enum Phase {

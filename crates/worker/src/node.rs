@@ -270,9 +270,9 @@ impl Worker {
         Worker {
             timeline: Timeline::new(replica.clone()),
             identity: Identity { name, address, replica, incarnation: store.nonce(), threads, memory_budget },
+            shelf: Shelf::within(store.clone(), &config),
             config,
             copies: Copies::default(),
-            shelf: Shelf::within(store.clone(), threads, memory_budget),
             store,
             network,
             compute,
@@ -369,7 +369,7 @@ impl Worker {
                     }
                     Io::Uploaded(Ok(_)) | Io::Superseded | Io::Merged(Ok(())) => {}
                     Io::Uploaded(Err(RunError(reason))) => self.discard_state(reason),
-                    Io::Packed(packed) => self.send_relay(packed),
+                    Io::Packed(batch, rest) => self.send_relay(batch, rest),
                     Io::Merged(Err(error)) => return self.merges_failed(error),
                     Io::Unreadable(fetch, error) => {
                         if let Some(work) = member.pipeline.take_untrimmed(fetch.epoch) {
@@ -515,7 +515,7 @@ impl Worker {
         self.progress.done = member.is_running().then(|| member.pipeline.done());
         self.progress.late_rows = member.pipeline.late_rows(member.pipeline.done().into());
         self.progress.paused = member.pipeline.paused();
-        self.progress.relayed = member.relaying.reported;
+        (self.progress.relayed, self.progress.settled) = (member.relaying.reported, member.relaying.newest_settled);
         self.progress.saved = self.holdings.saved();
         self.progress.fault.clone_from(&member.fault);
         self.progress.suspect.clone_from(&member.suspect);

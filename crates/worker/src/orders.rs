@@ -36,7 +36,7 @@ impl Worker {
             }
             (Order::SaveRelayed(epoch), Some(_)) => self.save_relayed(epoch.into()),
             (Order::Relay(relay), Some(member)) => member.relaying.order(relay),
-            (Order::Relayed(epoch), _) => self.settle_relay(epoch),
+            (Order::Relayed(relayed), _) => self.settle_relay(relayed),
             (Order::Committed(part), _) => {
                 self.compute.beware(false);
                 self.commit(part);
@@ -151,6 +151,7 @@ impl Worker {
     fn replace_member(&mut self, member: Option<Member>) {
         // A restart of the engine is the next chore, and a stage of the old generation must not keep it waiting.
         self.compute.interrupt();
+        let dialed = self.member.as_mut().map(|member| std::mem::take(&mut member.relaying.dialed)).unwrap_or_default();
         let before = std::mem::replace(&mut self.member, member);
         for contact in before.iter().flat_map(|before| before.peers.contacts()) {
             // A connection that outlived its process, or a cut, would fail the next generation that uses it.
@@ -158,7 +159,7 @@ impl Worker {
                 self.network.close(&Peer::Dialed(contact.address.clone()));
             }
         }
-        for address in self.courier.take_dialed() {
+        for address in self.courier.take_dialed().into_iter().chain(dialed) {
             if !before.iter().flat_map(|before| before.peers.contacts()).any(|contact| contact.address == address) {
                 self.network.close(&Peer::Dialed(address));
             }
@@ -208,7 +209,8 @@ impl Worker {
                 self.hosting = Some(hosting.round);
                 self.copies.interrupt();
                 self.copies.hosted = hosting.preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
-                Loader::of_preloads(self.shelf.clone(), hosting.preloads, &self.copies.loaded, holdings, budget)
+                let upto = self.member.as_ref().map(|member| member.relaying.settled[0]).unwrap_or_default();
+                Loader::of_preloads(self.shelf.clone(), hosting.preloads, upto, &self.copies.loaded, holdings, budget)
             }),
         };
     }

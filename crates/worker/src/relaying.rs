@@ -4,7 +4,7 @@
 //! To the engine a relay is a checkpoint: it is saved, forgotten and stepped back to like one. So an owner can't describe again what
 //! it has relayed, and its next checkpoint consists of its tails and of what has changed since.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,21 +13,29 @@ use freshet_protocol::peer::{Body, Envelope};
 use freshet_protocol::relay::{Delta, Link, RelayOrder, Relayed};
 use freshet_protocol::step::Step;
 use freshet_protocol::{Address, Epoch, Extent, Kind, Message, ObjectKey, Peer, Rank, Vnode};
-use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
 
+use crate::aside;
 use crate::checkpoint::link::{Packer, Section};
 use crate::jobs::{Outcome, Task};
 use crate::member::Io;
 use crate::node::Worker;
 
-/// A message ends with the link that takes it past this size.
-const MESSAGE_BYTES: usize = 1 << 20;
+/// A message ends with the link that takes it past this size. An epoch's frame may have to wait for one.
+const MESSAGE_BYTES: usize = 192 << 10;
+/// A batch ends with the section that takes it past this size, and then packs to about one message.
+const BATCH_BYTES: usize = 2 * MESSAGE_BYTES;
+/// One batch is packed at a time for so many of the worker's threads, beside one that is about to be sent.
+const THREADS_PER_PACKER: usize = 8;
 /// Missing tails are asked for again after this long without an answer, and given up after so many times.
 const ASK_INTERVAL: Duration = Duration::from_millis(400);
 const ASKS_MAX: u32 = 4;
 
 /// For one generation.
+#[derive(Default)]
 pub struct Relaying {
     /// Those that have not begun, oldest first.
     pending: VecDeque<RelayOrder>,
@@ -40,6 +48,9 @@ pub struct Relaying {
     pub reported: Option<Relayed>,
     /// The newest that all members have reported, and the one before it.
     pub settled: [Step; 2],
+    pub newest_settled: Option<Relayed>,
+    /// Whom it has sent anything.
+    pub dialed: BTreeSet<Address>,
     /// When it last asked for tails or got some, and how often it has asked since it got any.
     asked: Option<(Instant, u32)>,
 }
@@ -51,16 +62,26 @@ pub struct Changes {
     sections: Vec<(Vnode, Bytes)>,
 }
 
-/// A relay's deltas, by the positions in [`RelayOrder::heirs`] of those who get them.
-pub struct Packed {
+/// What one message has of a relay. It is for the heirs at these positions in [`RelayOrder::heirs`].
+pub struct Batch<T = Vec<Delta>> {
+    heirs: Vec<usize>,
+    contents: T,
+}
+
+/// Vnodes with their sections, which are empty where nothing has changed.
+type Unpacked = Vec<(Vnode, Bytes)>;
+
+/// The rest of a relay. Each batch is sent as soon as it is packed, so the network gets no burst that frames would queue behind.
+pub struct Packing {
+    after: Step,
     order: RelayOrder,
-    deltas: Vec<(Vec<usize>, Delta)>,
+    batches: BoxStream<'static, Batch>,
+    bytes: usize,
 }
 
 impl Relaying {
     pub fn new(start: Step) -> Relaying {
-        let (pending, is_running, unreported, reported, asked) = Default::default();
-        Relaying { pending, is_running, captured: start, unreported, reported, settled: [start; 2], asked }
+        Relaying { captured: start, settled: [start; 2], ..Relaying::default() }
     }
 
     pub fn order(&mut self, order: RelayOrder) {
@@ -85,36 +106,59 @@ impl Relaying {
     }
 }
 
-impl Changes {
-    /// Packs the vnodes that have the same heirs together. `name` is that of an object which is never written.
-    async fn pack(self, owned: Vec<Vnode>, name: ObjectKey) -> Packed {
-        let Changes { after, order, sections } = self;
-        let (mut sections, mut heirs) = (BTreeMap::from_iter(sections), BTreeMap::<Vnode, Vec<usize>>::new());
-        for (position, (.., vnodes)) in order.heirs.iter().enumerate() {
-            vnodes.iter().chain([&Vnode::SHARED]).for_each(|vnode| heirs.entry(*vnode).or_default().push(position));
-        }
-        let mut groups = BTreeMap::<Vec<usize>, Vec<Vnode>>::new();
-        owned
-            .into_iter()
-            .for_each(|vnode| groups.entry(heirs.remove(&vnode).unwrap_or_default()).or_default().push(vnode));
-        let (mut packer, mut deltas, upto) = (Packer::for_relay(), Vec::new(), Step::from(order.epoch));
-        for (heirs, mut vnodes) in groups {
-            vnodes.sort_by_key(|vnode| vnode.position());
-            let changed = Vec::from_iter(vnodes.extract_if(.., |vnode| sections.contains_key(vnode)));
-            deltas.push((heirs.clone(), Delta { after, upto, vnodes, link: None }));
-            for vnode in &changed {
-                let bytes = sections.remove(vnode).expect("it has changed");
-                packer.add(*vnode, &[Section { epoch: order.epoch, bytes }]).await;
-                if packer.is_full(false) || changed.last() == Some(vnode) {
-                    let (frames, vnodes) = packer.take_frames().await;
-                    let name = Extent { object: name, offset: deltas.len() as u64, len: 0 };
-                    let link = Some(Link { name, bytes: frames.concat().into() });
-                    deltas.push((heirs.clone(), Delta { after, upto, vnodes, link }));
-                }
+/// The batches go to the heirs by turns, and each owner begins with another heir, so that none gets all at once.
+fn batches(assignment: &Assignment, order: &RelayOrder, sections: Vec<(Vnode, Bytes)>) -> Vec<Batch<Unpacked>> {
+    let (mut sections, mut heirs) = (BTreeMap::from_iter(sections), BTreeMap::<Vnode, Vec<usize>>::new());
+    for (position, (.., vnodes)) in order.heirs.iter().enumerate() {
+        let shared = vnodes.contains(&Vnode(0)).then_some(&Vnode::SHARED);
+        vnodes.iter().chain(shared).for_each(|vnode| heirs.entry(*vnode).or_default().push(position));
+    }
+    let mut groups = BTreeMap::<Vec<usize>, Unpacked>::new();
+    for vnode in saved_vnodes(assignment) {
+        let section = sections.remove(&vnode).unwrap_or_default();
+        groups.entry(heirs.remove(&vnode).unwrap_or_default()).or_default().push((vnode, section));
+    }
+    assert!(sections.is_empty(), "the engine saves only owned vnodes");
+    groups.values_mut().for_each(|group| group.sort_by_key(|(vnode, _)| vnode.position()));
+    let (mut groups, mut batches) = (VecDeque::from_iter(groups), Vec::new());
+    groups.rotate_left(assignment.me.index().checked_rem(groups.len()).unwrap_or(0));
+    while let Some((heirs, mut rest)) = groups.pop_front() {
+        let mut bytes = 0;
+        let fits = |(_, section): &&(Vnode, Bytes)| {
+            bytes += section.len();
+            bytes - section.len() < BATCH_BYTES
+        };
+        let count = rest.iter().take_while(fits).count();
+        batches.push(Batch { heirs: heirs.clone(), contents: rest.drain(..count).collect() });
+        groups.extend((!rest.is_empty()).then_some((heirs, rest)));
+    }
+    batches
+}
+
+impl Batch<Unpacked> {
+    /// Its links are named by their first vnodes in `object`, which is never written.
+    async fn pack(self, after: Step, epoch: Epoch, object: ObjectKey) -> Batch {
+        let (unchanged, changed): (Unpacked, _) = self.contents.into_iter().partition(|(_, bytes)| bytes.is_empty());
+        let delta = |vnodes, link| Delta { after, upto: epoch.into(), vnodes, link };
+        let mut deltas = vec![delta(unchanged.into_iter().map(|(vnode, _)| vnode).collect(), None)];
+        let (mut packer, mut changed, mut link_bytes) = (Packer::new(u64::MAX), changed.into_iter().peekable(), 0);
+        while let Some((vnode, bytes)) = changed.next() {
+            link_bytes += bytes.len();
+            packer.add(vnode, &[Section { epoch, bytes }]).await;
+            if packer.is_full(false) || changed.peek().is_none() {
+                let (frames, vnodes) = packer.take_frames().await;
+                let name = Extent { object, offset: vnodes[0].0.into(), len: 0 };
+                let section_bytes = (std::mem::take(&mut link_bytes) / vnodes.len()) as u32;
+                deltas.push(delta(vnodes, Some(Link { name, section_bytes, bytes: frames.concat().into() })));
             }
         }
-        assert!(sections.is_empty(), "the engine saves only owned vnodes");
-        Packed { order, deltas }
+        Batch { heirs: self.heirs, contents: deltas }
+    }
+}
+
+impl Packing {
+    fn next(mut self) -> BoxFuture<'static, Io> {
+        async move { Io::Packed(self.batches.next().await, self) }.boxed()
     }
 }
 
@@ -143,36 +187,41 @@ impl Worker {
         }))
     }
 
-    pub(crate) fn pack_relay(&mut self, changes: Changes) {
+    pub(crate) fn pack_relay(&mut self, Changes { after, order, sections }: Changes) {
         let Some(member) = &mut self.member else { return };
-        let name = ObjectKey { kind: Kind::State, born: changes.order.epoch, nonce: self.store.nonce() };
-        let packing = changes.pack(saved_vnodes(&member.assignment), name);
-        member.io.push(crate::checkpoint::aside(&self.config, packing).map(Io::Packed).boxed());
+        let (epoch, has_threads) = (order.epoch, self.config.cache.is_some());
+        let object = ObjectKey { kind: Kind::State, born: epoch, nonce: self.store.nonce() };
+        let batches = stream::iter(batches(&member.assignment, &order, sections))
+            .map(move |batch| aside::briefly(has_threads, batch.pack(after, epoch, object)))
+            .buffered(1 + usize::from(self.config.threads).div_ceil(THREADS_PER_PACKER));
+        member.io.push(Packing { after, order, batches: batches.boxed(), bytes: 0 }.next());
     }
 
-    pub(crate) fn send_relay(&mut self, Packed { order, deltas }: Packed) {
+    pub(crate) fn send_relay(&mut self, batch: Option<Batch>, mut rest: Packing) {
         let member = self.member.as_mut().expect("the work was the member's");
-        let RelayOrder { epoch, heirs, inherited } = order;
-        member.relaying.is_running = false;
-        if deltas.iter().any(|(_, delta)| delta.after != member.relaying.captured) {
+        if rest.after != member.relaying.captured {
             // An earlier leader's checkpoint has been committed meanwhile.
-            return;
+            member.relaying.is_running = false;
+        } else if let Some(Batch { heirs, contents }) = batch {
+            let heirs = Vec::from_iter(heirs.iter().map(|at| &rest.order.heirs[*at]).map(|it| (it.0, it.1.clone())));
+            rest.bytes += contents.iter().flat_map(|delta| &delta.link).map(|link| link.bytes.len()).sum::<usize>();
+            member.io.push(rest.next());
+            contents.iter().for_each(|delta| self.holdings.tails.add(delta));
+            heirs.iter().for_each(|(rank, address)| self.send_to(*rank, address, Body::Deltas(contents.clone())));
+        } else {
+            let RelayOrder { epoch, inherited, .. } = rest.order;
+            tracing::debug!(%epoch, bytes = rest.bytes, "relayed");
+            (member.relaying.is_running, member.relaying.captured) = (false, epoch.into());
+            self.holdings.relayed = epoch.into();
+            let relayed = Relayed { epoch, late_rows: member.pipeline.late_rows(epoch.into()) };
+            member.relaying.unreported = Some((relayed, inherited));
+            self.report_relay();
         }
-        deltas.iter().for_each(|(_, delta)| self.holdings.tails.add(delta));
-        (member.relaying.captured, self.holdings.relayed) = (epoch.into(), epoch.into());
-        let relayed = Relayed { epoch, late_rows: member.pipeline.late_rows(epoch.into()) };
-        member.relaying.unreported = Some((relayed, inherited));
-        let bytes: usize = deltas.iter().flat_map(|(_, delta)| &delta.link).map(|link| link.bytes.len()).sum();
-        tracing::debug!(%epoch, bytes, "relaying");
-        for (position, (rank, address, _)) in heirs.into_iter().enumerate() {
-            let own = deltas.iter().filter(|(heirs, _)| heirs.contains(&position)).map(|(_, delta)| delta.clone());
-            self.send_deltas(rank, &address, own.collect());
-        }
-        self.report_relay();
     }
 
     fn send_to(&mut self, to: Rank, address: &Address, body: Body) {
-        let Some(member) = &self.member else { return };
+        let Some(member) = &mut self.member else { return };
+        member.relaying.dialed.insert(address.clone());
         let envelope = Envelope { generation: self.generation, from: member.assignment.me, to, body };
         self.network.send(&Peer::Dialed(address.clone()), Message::Exchange(envelope));
     }
@@ -201,11 +250,11 @@ impl Worker {
         }
     }
 
-    pub(crate) fn settle_relay(&mut self, epoch: Epoch) {
+    pub(crate) fn settle_relay(&mut self, relayed: Relayed) {
         let Some(relaying) = self.member.as_mut().map(|member| &mut member.relaying) else { return };
-        let step = Step::from(epoch);
+        let step = Step::from(relayed.epoch);
         if relaying.settled[0] < step && step <= relaying.captured {
-            relaying.settled = [step, relaying.settled[0]];
+            (relaying.settled, relaying.newest_settled) = ([step, relaying.settled[0]], Some(relayed));
             self.copies.follow_relay();
         }
     }

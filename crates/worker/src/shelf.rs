@@ -10,6 +10,8 @@ use foldhash::HashMap;
 use freshet_protocol::Extent;
 use freshet_store::{Bulk, Store, StoreError};
 
+use crate::Config;
+
 /// Links are put on the shelf about so many bytes at a time, which bounds the replies that are in memory beside it.
 const BATCH_BYTES: usize = 8 << 20;
 /// A thread unpacks for so much of the memory budget. Each works ahead, in a heap of its own whose free pages can't be swapped out.
@@ -19,7 +21,7 @@ const BUDGET_PER_THREAD: u64 = 64 << 20;
 #[derive(Clone)]
 pub struct Shelf {
     pub store: Store,
-    /// How many threads may unpack what is read.
+    /// How many threads may unpack what is read. With none, the worker's own does.
     pub threads: usize,
     links: Arc<Mutex<HashMap<Extent, Bytes>>>,
 }
@@ -30,8 +32,9 @@ impl Shelf {
     }
 
     /// With as many of a worker's threads as its memory allows.
-    pub fn within(store: Store, threads: u16, memory_budget: u64) -> Shelf {
-        Shelf::new(store, (memory_budget / BUDGET_PER_THREAD).min(threads.into()).max(1) as usize)
+    pub fn within(store: Store, config: &Config) -> Shelf {
+        let threads = if config.cache.is_some() { config.threads.into() } else { 0 };
+        Shelf::new(store, (config.memory_budget / BUDGET_PER_THREAD).min(threads) as usize)
     }
 
     fn links(&self) -> MutexGuard<'_, HashMap<Extent, Bytes>> {

@@ -3,11 +3,13 @@
 //! A generation may compute an epoch again, and leave other state than the last one did. So whatever lies after a generation's
 //! start is dropped as it begins, and only that generation's deltas are taken. All that is here is then of one history.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashSet};
 
-use freshet_protocol::Vnode;
+use foldhash::fast::FixedState;
 use freshet_protocol::relay::{Delta, Link};
 use freshet_protocol::step::Step;
+use freshet_protocol::{Extent, Vnode};
 
 /// One vnode's part of a [`Delta`].
 struct Hop {
@@ -15,20 +17,42 @@ struct Hop {
     link: Option<Link>,
 }
 
-/// Each vnode's hops, by the steps that they come after.
 #[derive(Default)]
-pub struct Tails(BTreeMap<Vnode, BTreeMap<Step, Hop>>);
+pub struct Tails {
+    /// Each vnode's hops, by the steps that they come after.
+    hops: BTreeMap<Vnode, BTreeMap<Step, Hop>>,
+    sizes: Sizes,
+}
+
+/// Of the links that the hops have.
+#[derive(Default)]
+struct Sizes {
+    counted: HashSet<Extent, FixedState>,
+    packed: u64,
+    unpacked: u64,
+}
+
+impl Sizes {
+    fn count(&mut self, hop: &Hop) {
+        if let Some(link) = &hop.link {
+            self.packed += if self.counted.insert(link.name) { link.bytes.len() as u64 } else { 0 };
+            self.unpacked += u64::from(link.section_bytes);
+        }
+    }
+}
 
 impl Tails {
     pub fn add(&mut self, Delta { after, upto, vnodes, link }: &Delta) {
         for vnode in vnodes.iter().filter(|_| after < upto) {
-            self.0.entry(*vnode).or_default().entry(*after).or_insert_with(|| Hop { upto: *upto, link: link.clone() });
+            if let Entry::Vacant(entry) = self.hops.entry(*vnode).or_default().entry(*after) {
+                self.sizes.count(entry.insert(Hop { upto: *upto, link: link.clone() }));
+            }
         }
     }
 
     /// Visits the hops that lead from `after` to exactly `upto`, and says whether they do.
     fn follow(&self, vnode: Vnode, mut after: Step, upto: Step, mut visit: impl FnMut(Step, &Hop)) -> bool {
-        let hops = self.0.get(&vnode);
+        let hops = self.hops.get(&vnode);
         while let Some(hop) = hops.and_then(|hops| hops.get(&after)).filter(|hop| hop.upto <= upto) {
             visit(after, hop);
             after = hop.upto;
@@ -61,16 +85,21 @@ impl Tails {
 
     /// Keeps each vnode's hops that end at a wanted step.
     pub fn retain(&mut self, is_wanted: impl Fn(Vnode, Step) -> bool) {
-        self.0.retain(|vnode, hops| {
+        self.hops.retain(|vnode, hops| {
             hops.retain(|_, hop| is_wanted(*vnode, hop.upto));
             !hops.is_empty()
         });
+        self.sizes = Sizes::default();
+        self.hops.values().flat_map(BTreeMap::values).for_each(|hop| self.sizes.count(hop));
     }
 
     pub fn bytes(&self) -> u64 {
-        let links = self.0.values().flat_map(BTreeMap::values).filter_map(|hop| hop.link.as_ref());
-        let sizes = HashMap::<_, _, foldhash::fast::FixedState>::from_iter(links.map(|it| (it.name, it.bytes.len())));
-        sizes.into_values().sum::<usize>() as u64
+        self.sizes.packed
+    }
+
+    /// The mean size of a vnode's tail, unpacked.
+    pub fn section_bytes(&self) -> u64 {
+        self.sizes.unpacked / self.hops.len().max(1) as u64
     }
 }
 

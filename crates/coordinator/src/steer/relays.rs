@@ -89,15 +89,24 @@ impl Steering {
         {
             *since = Some(now);
         }
-        let reports: Option<Vec<Relayed>> = self.roster.progress(ledger.members).map(|it| it?.relayed).collect();
-        let Some(reports @ [Relayed { epoch, .. }, ..]) = reports.as_deref() else { return };
+        let progress = || self.roster.progress(ledger.members);
+        let reports: Option<Vec<Relayed>> = progress().map(|it| it?.relayed).collect();
+        let agreed = reports.filter(|all| all.iter().all(|it| it.epoch == all[0].epoch)).and_then(|all| {
+            Some(Relayed { epoch: all.first()?.epoch, late_rows: all.iter().map(|it| it.late_rows).sum() })
+        });
         // Members may be ahead of a leader that is deposed and does not know it yet.
-        let is_news = *epoch > self.relays.saved(ledger) && *epoch <= ledger.sealed().epoch;
-        let is_news = is_news && can_resume(ledger, ledger.checkpoint, *epoch);
-        if is_news && reports.iter().all(|it| it.epoch == *epoch) {
-            self.relays.settled =
-                Some(Relayed { epoch: *epoch, late_rows: reports.iter().map(|it| it.late_rows).sum() });
-            ledger.members.workers.iter().for_each(|worker| self.roster.order_member(worker, Order::Relayed(*epoch)));
+        let is_news = |Relayed { epoch, .. }: &Relayed| {
+            let is_ahead = *epoch > self.relays.saved(ledger) && *epoch <= ledger.sealed().epoch;
+            is_ahead && can_resume(ledger, ledger.checkpoint, *epoch)
+        };
+        let known = progress().filter_map(|it| it?.settled).chain(agreed);
+        let Some(relayed) = known.filter(is_news).max_by_key(|it| it.epoch) else { return };
+        self.relays.settled = Some(relayed);
+        ledger.members.workers.iter().for_each(|worker| self.roster.order_member(worker, Order::Relayed(relayed)));
+        if self.relays.ordered.is_none() {
+            // It was an earlier leader's. A checkpoint comes next, since members may be in the middle of one.
+            (self.relays.ordered, self.relays.work) =
+                (Some((relayed.epoch, self.last_save, None)), self.config.relayed_for);
         }
     }
 
@@ -113,7 +122,6 @@ impl Steering {
             && ledger.state.partial.is_none()
             && ledger.owed_to_sinks() == OwedToSinks::Nothing
             && !members.stopped_tables.iter().any(|stop| stop.is_stopped())
-            && !self.is_rebalancing()
             && !admission.needs_checkpoint()
             && admission.standstill(now) < LARGE_EPOCH
             && self.relays.paused_until.is_none_or(|until| now >= until)
@@ -137,7 +145,8 @@ impl Steering {
         let may_go_on = match self.saving {
             Some(save) => now - self.last_save < SAVING_MAX && self.relays.saved(ledger) >= save.step.epoch,
             None => {
-                now - self.last_save < self.config.relayed_for
+                !self.is_rebalancing()
+                    && now - self.last_save < self.config.relayed_for
                     && self.relays.work < self.config.relayed_for / 2
                     && self.dispatched.0 < ledger.checkpoint.epoch.0 + EPOCHS_MAX
                     && (admission.has_unsaved() || !is_due)
@@ -161,11 +170,8 @@ impl Steering {
     /// A checkpoint is about to be ordered. Copies that have followed the relays can reach it only by another.
     pub(super) fn relay_before(&mut self, now: Instant, ledger: &ReplicaLedger, save: SaveOrder) {
         let is_next = |(last, ..): (Epoch, _, _)| ledger.checkpoint.epoch < last && last < save.step.epoch;
-        if save.step.is_end()
-            && ledger.state.partial.is_none()
-            && self.relays.ordered.is_some_and(is_next)
-            && self.successors.can_take_relays(ledger.members)
-        {
+        if save.step.is_end() && ledger.state.partial.is_none() && self.relays.ordered.is_some_and(is_next) {
+            self.successors.find_all(&mut self.roster, ledger, self.moving.is_some());
             self.order_relay(now, ledger, save.step.epoch);
         }
         (self.relays.work, self.relays.stopping_since) = (Duration::ZERO, None);
@@ -187,8 +193,7 @@ impl Steering {
         }
         if self.saving.is_none_or(|save| save.step != epoch.into()) || self.relays.stopping_since.is_none() {
             tracing::info!(team = %ledger.id, %epoch, "saving what was relayed, before views are stopped or forked off");
-            self.saving =
-                Some(SaveOrder { step: epoch.into(), compact: false, is_moving: false, spread: Duration::ZERO });
+            self.saving = Some(SaveOrder::urgent(epoch.into()));
             ledger
                 .members
                 .workers

@@ -105,6 +105,12 @@ impl Successors {
         self.known_losses == losses.len()
     }
 
+    /// For a team that has relayed, and so keeps copies. A new leader may not have found its successors yet.
+    pub fn find_all(&mut self, roster: &mut Roster, ledger: &ReplicaLedger, is_moving: bool) {
+        self.are_warm |= self.told.is_none();
+        while self.are_warm && !self.find(roster, ledger, is_moving) {}
+    }
+
     /// Has the joiners of a move that is in no hurry make their copies first, since they have the time for it only now.
     pub fn expect_joiners(&mut self, target: &Target, roster: &mut Roster, ledger: &ReplicaLedger) {
         self.dismiss_joiners(roster, ledger);

@@ -9,13 +9,16 @@
 use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, Bytes};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use freshet_protocol::relay::Link;
 use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Block, Bulk, Store, StoreError, lz4};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::distinct;
+use crate::aside;
 use crate::node::breathe;
 use crate::shelf::Shelf;
 
@@ -29,16 +32,13 @@ const LINK_BYTES: usize = 128 << 10;
 const GROUP_LINK_BYTES: usize = 24 << 10;
 /// A frame holds at most this much, so that packing it keeps heartbeats waiting for only about a millisecond.
 const FRAME_BYTES_MAX: usize = 256 << 10;
-/// Where several threads unpack, each gets about this many bytes of sections at a time. Heartbeats wait meanwhile, and all
-/// of them are in memory at once.
+/// Where other threads unpack, each gets about this many bytes of sections at a time. All of those are in memory at once.
 const THREAD_BYTES: usize = 2 << 20;
 const ZSTD_LEVEL: i32 = 3;
 /// A checkpoint with more bytes of changes than this takes the quick level, which writes 6% more. Compressing is
 /// then a tenth of a worker's CPU time.
 const QUICK_BYTES_MIN: u64 = 8 << 20;
 const QUICK_ZSTD_LEVEL: i32 = 1;
-/// A relay is never stored, so it only has to be small enough for the network and the memory.
-const RELAY_ZSTD_LEVEL: i32 = -4;
 
 /// What the checkpoint at `epoch` says of one vnode.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,14 +61,7 @@ pub struct Packer {
 impl Packer {
     /// For a checkpoint whose changes take so many bytes.
     pub fn new(changed_bytes: u64) -> Packer {
-        Packer::with_level(if changed_bytes > QUICK_BYTES_MIN { QUICK_ZSTD_LEVEL } else { ZSTD_LEVEL })
-    }
-
-    pub fn for_relay() -> Packer {
-        Packer::with_level(RELAY_ZSTD_LEVEL)
-    }
-
-    fn with_level(level: i32) -> Packer {
+        let level = if changed_bytes > QUICK_BYTES_MIN { QUICK_ZSTD_LEVEL } else { ZSTD_LEVEL };
         let compressor = Compressor::new(level).expect("the level exists");
         Packer { compressor, frames: vec![MARK.into()], unpacked: Vec::new(), vnodes: Vec::new(), bytes: 0 }
     }
@@ -130,13 +123,13 @@ async fn unpack(link: &[u8], holder: Vnode, decompressor: &mut Decompressor<'_>)
     split(unpacked)
 }
 
-/// As [`unpack`], for a link of this format and a thread that nothing else waits for.
-fn unpack_at_once(link: &[u8], decompressor: &mut Decompressor<'_>) -> Option<Sections> {
-    let (mut frames, mut unpacked) = (link.strip_prefix(&MARK)?, Vec::new());
-    while !frames.is_empty() {
-        unpack_frame(&mut frames, &mut unpacked, decompressor)?;
+/// Each link's name and size, with its sections unless it makes no sense.
+async fn unpack_all(links: Vec<(Extent, Vnode, Bytes)>) -> Vec<(Extent, usize, Option<Sections>)> {
+    let (mut decompressor, mut unpacked) = (Decompressor::new().expect("it needs no dictionary"), Vec::new());
+    for (name, holder, link) in links {
+        unpacked.push((name, link.len(), unpack(&link, holder, &mut decompressor).await));
     }
-    split(unpacked)
+    unpacked
 }
 
 /// What a link of this format takes in memory while it is unpacked. It may be a thousand times its size.
@@ -198,64 +191,73 @@ pub struct Found {
     pub stored_bytes: usize,
 }
 
+/// The links that a vnode's sections are to be taken from.
+#[derive(Clone, Copy)]
+pub struct Wanted<'a> {
+    pub vnode: Vnode,
+    /// In the store.
+    pub links: &'a [Extent],
+    /// What comes after those.
+    pub tail: &'a [Link],
+}
+
 /// Gives the sections of one vnode after another. A link is read and unpacked once, however many want it, and unpacked
-/// only when the first of them is due. So the engine can begin long before the last link has been unpacked.
+/// only shortly before the first of them is due. So the engine can begin long before the last link has been unpacked.
 pub struct Unpacker {
     /// The vnodes that are still to come, each with its links.
     wanted: VecDeque<(Vnode, Vec<Extent>)>,
-    packed: HashMap<Extent, Bytes>,
+    /// The links that `unpacking` has yet to give. It gives them in the order in which they are wanted.
+    awaited: HashSet<Extent>,
+    unpacking: BoxStream<'static, (Extent, usize, Option<Sections>)>,
     /// What the links that have been unpacked hold of those vnodes.
     unpacked: HashMap<Vnode, HashMap<Extent, Found>>,
-    decompressor: Decompressor<'static>,
-    threads: usize,
 }
 
 impl Unpacker {
-    /// Reads these links of these vnodes.
-    pub async fn read(
-        shelf: &Shelf,
-        wanted: VecDeque<(Vnode, Vec<Extent>)>,
-        bulk: &Bulk,
-    ) -> Result<Unpacker, StoreError> {
-        let packed = shelf.read(distinct(wanted.iter().flat_map(|(_, links)| links)), bulk).await?;
-        Ok(Unpacker::new(wanted, packed, shelf.threads))
+    pub async fn read(shelf: &Shelf, wanted: &[Wanted<'_>], bulk: &Bulk) -> Result<Unpacker, StoreError> {
+        let stored = shelf.read(distinct(wanted.iter().flat_map(|wanted| wanted.links)), bulk).await?;
+        Ok(Unpacker::new(wanted.iter().copied(), stored, shelf.threads))
     }
 
-    /// For these vnodes' tails alone.
-    pub fn of_tails<'a>(tails: impl Iterator<Item = (Vnode, &'a [Link])> + Clone) -> Unpacker {
-        let mut unpacker =
-            Unpacker::new(tails.clone().map(|(vnode, _)| (vnode, Vec::new())).collect(), HashMap::default(), 1);
-        unpacker.add_tails(tails.map(|(_, tail)| tail));
-        unpacker
+    /// For vnodes that want nothing of the store.
+    pub fn of_tails<'a>(wanted: impl Iterator<Item = Wanted<'a>>) -> Unpacker {
+        Unpacker::new(wanted, HashMap::default(), 0)
     }
 
-    fn new(wanted: VecDeque<(Vnode, Vec<Extent>)>, packed: HashMap<Extent, Bytes>, threads: usize) -> Unpacker {
-        let unpacked = wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect();
+    fn new<'a>(wanted: impl Iterator<Item = Wanted<'a>>, stored: HashMap<Extent, Bytes>, threads: usize) -> Unpacker {
+        let (mut awaited, mut batches, mut room) = (HashSet::default(), Vec::new(), 0);
+        let mut plan = |Wanted { vnode, links, tail }: Wanted| {
+            let all = links.iter().map(|name| (*name, &stored[name])).chain(tail.iter().map(|it| (it.name, &it.bytes)));
+            for (name, link) in all.clone().filter(|(name, _)| awaited.insert(*name)) {
+                if room == 0 {
+                    room = if threads > 0 { THREAD_BYTES } else { LINK_BYTES };
+                    batches.push(Vec::new());
+                }
+                room = room.saturating_sub(unpacked_bytes(link).unwrap_or(usize::MAX));
+                batches.last_mut().expect("one has been begun").push((name, vnode, link.clone()));
+            }
+            (vnode, Vec::from_iter(all.map(|(name, _)| name)))
+        };
+        let wanted = VecDeque::from_iter(wanted.map(&mut plan));
+        let batches = stream::iter(batches).map(move |links| aside::briefly(threads > 0, unpack_all(links)));
         Unpacker {
+            unpacked: wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect(),
             wanted,
-            packed,
-            unpacked,
-            decompressor: Decompressor::new().expect("it needs no dictionary"),
-            threads,
-        }
-    }
-
-    /// Has each vnode's links go on with these, in the order of the vnodes.
-    pub fn add_tails<'a>(&mut self, tails: impl Iterator<Item = &'a [Link]>) {
-        for ((_, links), tail) in self.wanted.iter_mut().zip(tails) {
-            links.extend(tail.iter().map(|link| link.name));
-            self.packed.extend(tail.iter().map(|link| (link.name, link.bytes.clone())));
+            awaited,
+            unpacking: batches.buffered(threads.max(1)).flat_map(stream::iter).boxed(),
         }
     }
 
     /// What its links hold of the next vnode.
     pub async fn next(&mut self) -> Result<Found, StoreError> {
-        while self.unpack_on_threads().await? {}
         let (vnode, links) = self.wanted.pop_front().expect("a vnode is still to come");
-        for &extent in &links {
-            if let Some(link) = self.packed.remove(&extent) {
-                let sections = unpack(&link, vnode, &mut self.decompressor).await;
-                self.file(extent, link.len(), sections)?;
+        for link in &links {
+            while self.awaited.contains(link) {
+                let (name, packed_bytes, sections) = self.unpacking.next().await.expect("a link is awaited");
+                self.awaited.remove(&name);
+                // A link may have a section of every vnode, and filing those is slow in a worker that swaps.
+                breathe(LINK_BYTES).await;
+                self.file(name, packed_bytes, sections)?;
             }
         }
         let (mut by_link, mut all) = (self.unpacked.remove(&vnode).unwrap_or_default(), Found::default());
@@ -265,42 +267,6 @@ impl Unpacker {
             all.stored_bytes += found.stored_bytes;
         }
         Ok(all)
-    }
-
-    /// Unpacks the links that come next, unless the next vnode needs none or they are too few to share. Says whether it did.
-    async fn unpack_on_threads(&mut self) -> Result<bool, StoreError> {
-        let size_if_fit = |link: &Bytes| unpacked_bytes(link).filter(|bytes| *bytes <= THREAD_BYTES);
-        if self.threads < 2 || self.wanted[0].1.iter().find_map(|it| size_if_fit(self.packed.get(it)?)).is_none() {
-            return Ok(false);
-        }
-        let (mut batch, mut bytes) = (Vec::new(), 0);
-        for extent in self.wanted.iter().flat_map(|(_, links)| links) {
-            if bytes >= self.threads * THREAD_BYTES {
-                break;
-            }
-            if let Some(size) = self.packed.get(extent).and_then(size_if_fit) {
-                bytes += size;
-                batch.push((*extent, self.packed.remove(extent).expect("it was just seen")));
-            }
-        }
-        let unpack_all = |links: &[(Extent, Bytes)]| {
-            let mut decompressor = Decompressor::new().expect("it needs no dictionary");
-            Vec::from_iter(links.iter().map(|(_, link)| unpack_at_once(link, &mut decompressor)))
-        };
-        let mut shares = batch.chunks(batch.len().div_ceil(bytes.div_ceil(THREAD_BYTES)));
-        let unpacked = std::thread::scope(|scope| {
-            let own = shares.next().expect("the batch has a link");
-            let helpers = Vec::from_iter(shares.map(|links| scope.spawn(move || unpack_all(links))));
-            let mut unpacked = unpack_all(own);
-            unpacked.extend(helpers.into_iter().flat_map(|helper| helper.join().expect("unpacking does not panic")));
-            unpacked
-        });
-        for ((extent, link), sections) in batch.iter().zip(unpacked) {
-            // A link may have a section of every vnode, and filing those is slow in a worker that swaps.
-            breathe(LINK_BYTES).await;
-            self.file(*extent, link.len(), sections)?;
-        }
-        Ok(true)
     }
 
     /// Keeps the wanted sections of a link that had this size.
@@ -319,9 +285,9 @@ impl Unpacker {
 
 /// Reads each vnode's sections out of these of its links, and gives them in the order of `wanted`.
 pub async fn read(store: &Store, wanted: &[(Vnode, &[Extent])]) -> Result<Vec<Found>, StoreError> {
-    let links = wanted.iter().map(|(vnode, links)| (*vnode, links.to_vec())).collect();
+    let wanted = Vec::from_iter(wanted.iter().map(|&(vnode, links)| Wanted { vnode, links, tail: &[] }));
     let (mut unpacker, mut found) =
-        (Unpacker::read(&Shelf::new(store.clone(), 1), links, &Bulk::default()).await?, Vec::new());
+        (Unpacker::read(&Shelf::new(store.clone(), 0), &wanted, &Bulk::default()).await?, Vec::new());
     for _ in wanted {
         found.push(unpacker.next().await?);
     }
@@ -339,6 +305,11 @@ mod tests {
 
     fn section(epoch: u64, bytes: &[u8]) -> Section {
         Section { epoch: Epoch(epoch), bytes: Bytes::copy_from_slice(bytes) }
+    }
+
+    async fn unpacker(shelf: &Shelf, wanted: &[(Vnode, Vec<Extent>)]) -> Unpacker {
+        let wanted = Vec::from_iter(wanted.iter().map(|(vnode, links)| Wanted { vnode: *vnode, links, tail: &[] }));
+        Unpacker::read(shelf, &wanted, &Bulk::default()).await.unwrap()
     }
 
     #[tokio::test]
@@ -360,18 +331,18 @@ mod tests {
     #[tokio::test]
     async fn several_threads_unpack_what_one_does_and_the_shelf_spares_the_store() {
         let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
-        let (mut object, mut wanted, mut sections) = (store.object(Kind::State, Epoch(5)), VecDeque::new(), Vec::new());
+        let (mut object, mut wanted, mut sections) = (store.object(Kind::State, Epoch(5)), Vec::new(), Vec::new());
         for vnode in (0..60).map(Vnode) {
             let words = if vnode.0 == 20 { THREAD_BYTES / 4 } else { 12_000 };
             sections.push(section(5, &Vec::from_iter((0..words).flat_map(|_| store.nonce().to_le_bytes()))));
             packer.add(vnode, &sections[vnode.index()..]).await;
-            wanted.push_back((vnode, vec![object.push(packer.take().await.0)]));
+            wanted.push((vnode, vec![object.push(packer.take().await.0)]));
         }
         let (shelf, key) = (Shelf::new(store.clone(), 3), object.key());
         store.put(object).await;
         shelf.clone().stock(wanted.iter().map(|(_, links)| links[0]).collect()).await.unwrap();
         store.delete(vec![key.to_string()]).await;
-        let mut unpacker = Unpacker::read(&shelf, wanted, &Bulk::default()).await.unwrap();
+        let mut unpacker = unpacker(&shelf, &wanted).await;
         for section in sections {
             assert!(unpacker.next().await.unwrap().sections == [section]);
         }
@@ -386,8 +357,7 @@ mod tests {
             links.push(object.push(packer.take().await.0));
         }
         store.put(object).await;
-        let (shelf, wanted) = (Shelf::new(store, 4), [(Vnode(1), links)].into());
-        let mut unpacker = Unpacker::read(&shelf, wanted, &Bulk::default()).await.unwrap();
+        let mut unpacker = unpacker(&Shelf::new(store, 4), &[(Vnode(1), links)]).await;
         let (mut next, mut turns) = (std::pin::pin!(unpacker.next()), 0);
         while futures::poll!(&mut next).is_pending() {
             turns += 1;
@@ -398,15 +368,15 @@ mod tests {
     #[tokio::test]
     async fn threads_unpack_little_at_a_time_however_well_it_is_packed() {
         let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
-        let (mut object, mut wanted) = (store.object(Kind::State, Epoch(5)), VecDeque::new());
+        let (mut object, mut wanted) = (store.object(Kind::State, Epoch(5)), Vec::new());
         for vnode in (0..100).map(Vnode) {
             packer.add(vnode, &[section(5, &vec![7; THREAD_BYTES / 8])]).await;
-            wanted.push_back((vnode, vec![object.push(packer.take().await.0)]));
+            wanted.push((vnode, vec![object.push(packer.take().await.0)]));
         }
         store.put(object).await;
-        let mut unpacker = Unpacker::read(&Shelf::new(store, 3), wanted, &Bulk::default()).await.unwrap();
+        let mut unpacker = unpacker(&Shelf::new(store, 3), &wanted).await;
         unpacker.next().await.unwrap();
-        assert_eq!(unpacker.packed.len(), 100 - 3 * 8);
+        assert_eq!(unpacker.unpacking.size_hint().0, 8 - 1, "a batch has eight links");
     }
 
     #[tokio::test]

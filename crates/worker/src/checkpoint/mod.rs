@@ -43,7 +43,6 @@ pub use arrangement::Arrangement;
 pub use keys::{Draft, Keys};
 use link::{Packer, Section};
 use packing::Piece;
-pub use packing::aside;
 pub use rewrite::RecentSaves;
 pub use runs::Destination;
 pub use sweep::Sweep;
@@ -326,8 +325,9 @@ impl Captured {
         while !pieces.is_empty() {
             let (packer, pieces) =
                 (Packer::new(changed_bytes + tail_bytes), pieces.drain(..share.min(pieces.len())).collect());
-            shares.push(packing::aside_if(
+            shares.push(crate::aside::on_own_thread(
                 packers > 0,
+                tail_bytes > 0,
                 packing::pack(packer, pieces, summation, destination.arrangement.clone()),
             ));
         }
@@ -435,7 +435,7 @@ mod tests {
         for have in 0..=100 {
             let lack = Lack { have: Some(Epoch(have.into())), ..Lack::whole(VNODE, chains[&VNODE].clone()) };
             let mut reads =
-                crate::loader::read_group(crate::shelf::Shelf::new(store.clone(), 1), vec![lack], Arc::default());
+                crate::loader::read_group(crate::shelf::Shelf::new(store.clone(), 0), vec![lack], Arc::default());
             let read = futures::StreamExt::next(&mut reads).await.unwrap().unwrap();
             assert_eq!(read.load.sections.concat(), Vec::from_iter(have + 1..=100u8));
         }

@@ -5,12 +5,9 @@ use freshet_protocol::engine::Summation;
 use freshet_protocol::relay::Link;
 use freshet_protocol::runs::RunError;
 use freshet_store::Block;
-use futures::FutureExt;
-use futures::future::BoxFuture;
 
 use super::Arrangement;
-use super::link::{self, Packer, Section, Unpacker};
-use crate::Config;
+use super::link::{self, Packer, Section, Unpacker, Wanted};
 
 /// What one vnode's new link consists of, in this order.
 #[derive(Default)]
@@ -29,27 +26,6 @@ pub struct Packed {
     pub tail_bytes: Vec<(Vnode, u64)>,
 }
 
-/// Runs a computation that does no I/O on a thread of its own. A worker without a disk starts no threads, as in the simulator.
-pub fn aside<T: Send + 'static>(
-    config: &Config,
-    work: impl Future<Output = T> + Send + 'static,
-) -> BoxFuture<'static, T> {
-    aside_if(config.cache.is_some(), work)
-}
-
-pub fn aside_if<T: Send + 'static>(
-    has_threads: bool,
-    work: impl Future<Output = T> + Send + 'static,
-) -> BoxFuture<'static, T> {
-    if !has_threads {
-        return work.boxed();
-    }
-    let (work, outcome) = work.remote_handle();
-    let thread = std::thread::Builder::new().name("pack".into()).spawn(|| futures::executor::block_on(work));
-    thread.expect("threads can be started");
-    outcome.boxed()
-}
-
 /// Packs the pieces in this order. A tail becomes one section if the engine can sum it, and that ends where the tail does.
 pub async fn pack(
     mut packer: Packer,
@@ -57,7 +33,8 @@ pub async fn pack(
     summation: Option<Summation>,
     arrangement: Arrangement,
 ) -> Result<Packed, RunError> {
-    let mut tails = Unpacker::of_tails(pieces.iter().map(|(vnode, piece)| (*vnode, &piece.tail[..])));
+    let mut tails =
+        Unpacker::of_tails(pieces.iter().map(|(vnode, piece)| Wanted { vnode: *vnode, links: &[], tail: &piece.tail }));
     let (mut packed, mut pieces) = (Packed::default(), pieces.into_iter().peekable());
     while let Some((vnode, Piece { older, newer, .. })) = pieces.next() {
         let senseless = || RunError(format!("the tail of vnode {vnode} makes no sense"));
