@@ -20,11 +20,17 @@ async def add_large_state(traffic):
 
 
 async def between_relays(cluster, traffic, rng):
-    """Waits until all workers keep copies, and then until some seconds have been relayed."""
+    """Waits until seconds of changes are in no checkpoint. Views that come and go would have each second written to the store."""
+    traffic.churning = True
     await settled(cluster, traffic)
-    while not all(worker["copy_bytes"] for worker in (await status(traffic))["workers"] if worker["vnodes"]):
+    traffic.churning, checkpoint, since, seconds = False, None, 0, rng.uniform(5.5, 8)
+    while True:
+        now = await status(traffic)
+        if now["checkpoint_epoch"] != checkpoint:
+            checkpoint, since = now["checkpoint_epoch"], time.time()
+        elif time.time() > since + seconds:
+            return
         await sleep(0.2)
-    await sleep(rng.uniform(4, 8))
 
 
 @scenario(threads=2)
