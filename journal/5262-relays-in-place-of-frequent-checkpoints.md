@@ -70,10 +70,6 @@ Its usual storms hardly tested this: twelve seeds had 225 relays, and not one ge
 
 None failed, nor did 40 ordinary seeds in each of the seven modes with the model. After the rebase on concurrent stages, 48 plain seeds, 24 with runaways and 4 with teams passed.
 
-## What remains before it lands
+## What came of it
 
-- Several hundred of those seeds in each mode. The modes with SQL take 15 to 40 CPU-seconds a seed, and those with sinks, forks and changes have not run with relays at all. Nor has any run had several threads on the engine that runs stages concurrently.
-- The audit's blackouts and power cuts. Their state is too small for relays, so they need a scenario with about 50 MiB on each worker.
-- A tester who did not write it. `Holdings::start`, `Holdings::lack` and `saves_before_stop` are where a mistake would do harm.
-- A new leader does not know the successors, so its first checkpoint is not relayed, and all copies are loaded again.
-- A member that lacks tails waits 1.6 s even if all others have answered.
+It landed after the review of [5520](5520-a-review-of-relays.md), which found a way to lose data.

@@ -1153,3 +1153,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5480](5480-no-step-as-large-as-the-state.md) No step as large as the state
 - [5240](5240-one-planner-places-the-work.md) One planner places the work
 - [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
+- [5520](5520-a-review-of-relays.md) A review of relays

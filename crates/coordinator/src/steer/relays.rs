@@ -122,6 +122,7 @@ impl Steering {
             && ledger.state.partial.is_none()
             && ledger.owed_to_sinks() == OwedToSinks::Nothing
             && !members.stopped_tables.iter().any(|stop| stop.is_stopped())
+            && members.stopped_since.epochs().all(|onset| onset <= checkpoint.epoch)
             && !admission.needs_checkpoint()
             && admission.standstill(now) < LARGE_EPOCH
             && self.relays.paused_until.is_none_or(|until| now >= until)

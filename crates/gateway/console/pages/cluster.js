@@ -56,7 +56,7 @@ function delays(status) {
       line("Rows acknowledged, not yet computed", grouped(status.backlog_rows)),
       line("Rows diverted as late", grouped(status.late_rows)),
       line("Checkpoint, in the background", duration(timings.checkpoint_ms)),
-      line("Epochs that a crash would replay", grouped(status.sealed_epoch - status.checkpoint_epoch)),
+      line("Epochs since the checkpoint", grouped(status.sealed_epoch - status.checkpoint_epoch)),
       build && line("Building new views", bar(build.progress, percent(build.progress))),
     ),
   );

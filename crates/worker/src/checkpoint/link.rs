@@ -123,8 +123,25 @@ async fn unpack(link: &[u8], holder: Vnode, decompressor: &mut Decompressor<'_>)
     split(unpacked)
 }
 
+/// A link's name, a vnode whose chain has it, and its bytes.
+type Packed = (Extent, Vnode, Bytes);
+
+/// A batch ends with the link that takes it past this size, unpacked.
+fn batches(links: Vec<Packed>, bytes: usize) -> Vec<Vec<Packed>> {
+    let (mut batches, mut room) = (Vec::new(), 0);
+    for link in links {
+        if room == 0 {
+            room = bytes;
+            batches.push(Vec::new());
+        }
+        room = room.saturating_sub(unpacked_bytes(&link.2).unwrap_or(usize::MAX));
+        batches.last_mut().expect("one has been begun").push(link);
+    }
+    batches
+}
+
 /// Each link's name and size, with its sections unless it makes no sense.
-async fn unpack_all(links: Vec<(Extent, Vnode, Bytes)>) -> Vec<(Extent, usize, Option<Sections>)> {
+async fn unpack_all(links: Vec<Packed>) -> Vec<(Extent, usize, Option<Sections>)> {
     let (mut decompressor, mut unpacked) = (Decompressor::new().expect("it needs no dictionary"), Vec::new());
     for (name, holder, link) in links {
         unpacked.push((name, link.len(), unpack(&link, holder, &mut decompressor).await));
@@ -225,20 +242,15 @@ impl Unpacker {
     }
 
     fn new<'a>(wanted: impl Iterator<Item = Wanted<'a>>, stored: HashMap<Extent, Bytes>, threads: usize) -> Unpacker {
-        let (mut awaited, mut batches, mut room) = (HashSet::default(), Vec::new(), 0);
+        let (mut awaited, mut packed) = (HashSet::default(), Vec::new());
         let mut plan = |Wanted { vnode, links, tail }: Wanted| {
             let all = links.iter().map(|name| (*name, &stored[name])).chain(tail.iter().map(|it| (it.name, &it.bytes)));
-            for (name, link) in all.clone().filter(|(name, _)| awaited.insert(*name)) {
-                if room == 0 {
-                    room = if threads > 0 { THREAD_BYTES } else { LINK_BYTES };
-                    batches.push(Vec::new());
-                }
-                room = room.saturating_sub(unpacked_bytes(link).unwrap_or(usize::MAX));
-                batches.last_mut().expect("one has been begun").push((name, vnode, link.clone()));
-            }
+            let new = all.clone().filter(|(name, _)| awaited.insert(*name));
+            packed.extend(new.map(|(name, link)| (name, vnode, link.clone())));
             (vnode, Vec::from_iter(all.map(|(name, _)| name)))
         };
         let wanted = VecDeque::from_iter(wanted.map(&mut plan));
+        let batches = batches(packed, if threads > 0 { THREAD_BYTES } else { LINK_BYTES });
         let batches = stream::iter(batches).map(move |links| aside::briefly(threads > 0, unpack_all(links)));
         Unpacker {
             unpacked: wanted.iter().map(|(vnode, _)| (*vnode, HashMap::default())).collect(),
@@ -298,7 +310,7 @@ pub async fn read(store: &Store, wanted: &[(Vnode, &[Extent])]) -> Result<Vec<Fo
 mod tests {
     use std::sync::Arc;
 
-    use freshet_protocol::Kind;
+    use freshet_protocol::{Kind, ObjectKey};
     use object_store::memory::InMemory;
 
     use super::*;
@@ -367,16 +379,11 @@ mod tests {
 
     #[tokio::test]
     async fn threads_unpack_little_at_a_time_however_well_it_is_packed() {
-        let (store, mut packer) = (Store::over(Arc::new(InMemory::new()), 0), Packer::new(0));
-        let (mut object, mut wanted) = (store.object(Kind::State, Epoch(5)), Vec::new());
-        for vnode in (0..100).map(Vnode) {
-            packer.add(vnode, &[section(5, &vec![7; THREAD_BYTES / 8])]).await;
-            wanted.push((vnode, vec![object.push(packer.take().await.0)]));
-        }
-        store.put(object).await;
-        let mut unpacker = unpacker(&Shelf::new(store, 3), &wanted).await;
-        unpacker.next().await.unwrap();
-        assert_eq!(unpacker.unpacking.size_hint().0, 8 - 1, "a batch has eight links");
+        let mut packer = Packer::new(0);
+        packer.add(Vnode(1), &[section(5, &vec![7; THREAD_BYTES / 8])]).await;
+        let name = Extent { object: ObjectKey { kind: Kind::State, born: Epoch(5), nonce: 0 }, offset: 0, len: 0 };
+        let link = (name, Vnode(1), packer.take_frames().await.0.concat().into());
+        assert_eq!(Vec::from_iter(batches(vec![link; 20], THREAD_BYTES).iter().map(Vec::len)), [8, 8, 4]);
     }
 
     #[tokio::test]
