@@ -148,6 +148,8 @@ impl Crew {
                 let pressures = members.filter_map(|known| {
                     Some(pressure(&known.identity, known.progress.saved.as_ref()?, known.charged_bytes()))
                 });
+                // The parts' journals have none of the rows that were relayed, so those must not seem to cost nothing.
+                self.admission.relayed(self.steering.relays.newest().min(checkpoint.epoch));
                 self.admission.saved(checkpoint.epoch, pressures.fold(0.0, f64::max));
                 self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
                 self.steering.committed(now, ledger);

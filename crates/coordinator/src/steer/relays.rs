@@ -67,6 +67,11 @@ impl Relays {
         self.stopping_since = None;
     }
 
+    /// The epoch of the last that was ordered.
+    pub fn newest(&self) -> Epoch {
+        self.ordered.map_or(Epoch(0), |(epoch, ..)| epoch)
+    }
+
     pub fn last_ordered(&self) -> Option<Instant> {
         self.ordered.map(|(_, when, _)| when)
     }
