@@ -142,6 +142,8 @@ pub struct Vitals {
     pub frozen: f32,
     /// The same, of the time in which it did not wait for a processor. A crowded machine does not raise it.
     pub stopped: f32,
+    /// The share of the CPU time that its machine has asked for in the last ten seconds, and its host has withheld.
+    pub stolen: f32,
     pub cpu_quota: Option<CpuQuota>,
     pub echo: Option<Echo>,
     /// The incarnations of the peers whose last few pings all took long. It begins to time those whenever the leader knocks.

@@ -104,6 +104,9 @@ struct Load {
     /// Slow a sixth of the workers to half their speed, and one to a fifth
     #[arg(long)]
     slow_workers: bool,
+    /// Have the host of every tenth machine withhold most of its time
+    #[arg(long)]
+    robbed_machines: bool,
 }
 
 fn simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
@@ -262,6 +265,7 @@ fn loads(flags: &Flags) -> usize {
         is_steady: flags.load.steady,
         has_faults: flags.load.faults,
         has_slow_workers: flags.load.slow_workers,
+        has_robbed_machines: flags.load.robbed_machines,
         has_side_pool: false,
     };
     let mut passed = flags.run(|seed, _| freshet_sim::run_with_costs(seed, setup));

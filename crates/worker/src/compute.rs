@@ -54,6 +54,11 @@ pub trait Compute: Send {
         0.0
     }
 
+    /// The share of the CPU time that the machine has lately asked for and its host has withheld.
+    fn stolen_share(&self) -> f32 {
+        0.0
+    }
+
     /// As of the last call of [`Compute::pace`].
     fn cpu_quota(&self) -> Option<CpuQuota> {
         None

@@ -38,6 +38,7 @@ mod store_probe;
 mod tails;
 #[cfg(test)]
 mod tests_of_holdings;
+mod theft;
 mod thread;
 mod throttling;
 mod timeline;

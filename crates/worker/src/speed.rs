@@ -6,11 +6,12 @@ use std::hint::black_box;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use freshet_net::{cpu_quota, process_cpu_time, thread_cpu_time};
+use freshet_net::{cpu_quota, process_cpu_time, stolen_and_used_ticks, thread_cpu_time};
 use freshet_protocol::control::CpuQuota;
 use freshet_protocol::engine::{SharedThreads, ThreadTimes};
 
 use crate::crowding::{self, Crowding};
+use crate::theft::Theft;
 use crate::throttling::{Throttling, Times, spin};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,6 +43,8 @@ pub(crate) struct Speed {
     pub probe: Duration,
     /// As [`crate::Compute::stopped_share`].
     pub stopped_share: f32,
+    /// As [`crate::Compute::stolen_share`].
+    pub stolen_share: f32,
     pub quota: Option<CpuQuota>,
 }
 
@@ -77,7 +80,14 @@ impl Speedometer {
     pub fn start(threads: Arc<dyn SharedThreads>) -> std::io::Result<Speedometer> {
         let quota = cpu_quota().map(|cores| CpuQuota { cores, is_used_up: false });
         let state = State {
-            speed: Speed { stretch: 1.0, stretch_if_busy: 1.0, probe: probe(), stopped_share: 0.0, quota },
+            speed: Speed {
+                stretch: 1.0,
+                stretch_if_busy: 1.0,
+                probe: probe(),
+                stopped_share: 0.0,
+                stolen_share: 0.0,
+                quota,
+            },
             since: (Instant::now(), threads.times(), process_cpu_time()),
             waited: Duration::ZERO,
             has_epoch: false,
@@ -135,12 +145,15 @@ impl State {
 
 fn keep_probing(shared: &Weak<Shared>) {
     let (mut throttling, mut before) = (Throttling::default(), ThreadTimes::default());
+    let mut theft = Theft::default();
     while let Some(shared) = shared.upgrade() {
+        let stolen_share = stolen_and_used_ticks().map_or(0.0, |ticks| theft.note(ticks));
         let now = shared.threads.times();
         let ThreadTimes { wall, cpu, queued, .. } = now.since(std::mem::replace(&mut before, now));
         let (stopped_share, probe) = (throttling.measure(Times { wall, cpu, queued }, spin), probe());
         let mut state = shared.state();
         (state.speed.stopped_share, state.speed.probe) = (stopped_share, probe);
+        state.speed.stolen_share = stolen_share;
         state.is_crowded = queued > CROWDED_QUEUE_TIME;
         drop(state);
         drop(shared);

@@ -175,6 +175,10 @@ impl Compute for ComputeThread {
         self.speed.stopped_share
     }
 
+    fn stolen_share(&self) -> f32 {
+        self.speed.stolen_share
+    }
+
     fn cpu_quota(&self) -> Option<CpuQuota> {
         self.speed.quota
     }

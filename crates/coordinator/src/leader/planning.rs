@@ -13,7 +13,8 @@ use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Crew;
-use crate::planner::{Layout, Plan, Survey, plan};
+use crate::measure::OfferMeter;
+use crate::planner::{Layout, Plan, STRAIN_WITHOUT_LAG, Survey, plan};
 use crate::steer::{Deal, Sharers};
 
 /// It is well below the time for which a team waits before it acts on a change of its workers.
@@ -29,6 +30,7 @@ pub struct Planning {
     by_pool: BTreeMap<Replica, PoolPlan>,
     reviewed: Option<Instant>,
     weighed: Option<Instant>,
+    pub offered: OfferMeter,
 }
 
 #[derive(Default)]
@@ -66,8 +68,9 @@ impl Leader {
         let mut elapsed = Duration::ZERO;
         if now - *self.planning.weighed.get_or_insert(now) >= WEIGHING_INTERVAL {
             // Nothing was measured while this leader itself stood still.
-            elapsed = (now - self.planning.weighed.replace(now).unwrap_or(now)).min(2 * WEIGHING_INTERVAL);
-            self.measure(now);
+            let passed = now - self.planning.weighed.replace(now).unwrap_or(now);
+            elapsed = passed.min(2 * WEIGHING_INTERVAL);
+            self.measure(now, passed);
         }
         let mut before = std::mem::take(&mut self.planning.by_pool);
         for first in Vec::from_iter(self.crews.keys().filter(|replica| replica.is_first()).cloned()) {
@@ -82,6 +85,10 @@ impl Leader {
 
     fn adopt(&mut self, now: Instant, first: &Replica, pool: &mut PoolPlan, survey: &Survey, plan: Plan) {
         let Plan { layout, mut reasons, reliefs, strains } = plan;
+        if !survey.elapsed.is_zero() {
+            let teams = Vec::from_iter(survey.teams.iter().map(|team| (team.load, team.friction)));
+            tracing::debug!(strains = %format_args!("{:.2?}", strains.values()), loads = %format_args!("{teams:.2?}"), pause = ?survey.pause, survey.holds_back, survey.is_moving, "weighed");
+        }
         let fit = || survey.workers.iter().filter(|worker| worker.is_fit).map(|worker| &worker.name);
         pool.caretaker = fit().next().cloned();
         let has_moved = |worker: &&Name| {
@@ -181,6 +188,7 @@ impl Leader {
             still_serving: names().filter(has_other_seat).cloned().collect(),
             has_stayer: survey.workers.iter().any(|worker| worker.is_fit && self.deals(pool, &worker.name, crew)),
             sharers: self.sharers_of(crew, layout),
+            is_for_load: survey.is_moving && crew.meter.strain.is_some_and(|strain| strain > STRAIN_WITHOUT_LAG),
         }
     }
 

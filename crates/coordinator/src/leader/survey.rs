@@ -14,6 +14,7 @@ use super::planning::PoolPlan;
 use super::workers::Crew;
 use crate::measure::relative_speeds;
 use crate::planner::{Spread, Survey, Team, Worker};
+use crate::seal::Demand;
 use crate::steer::{Known, RECONNECT_GRACE, machines};
 
 /// A move keeps the next one waiting for this long at most.
@@ -22,8 +23,6 @@ const MOVE_MAX: Duration = Duration::from_secs(90);
 const STRAGGLING: Duration = Duration::from_secs(120);
 /// The rows that wait for room are to be computed within this time.
 const WAITING_ROWS_SECONDS: f64 = 10.0;
-/// A batch that has waited this long for an epoch is being held back.
-const HELD_BACK: Duration = Duration::from_secs(1);
 /// In a team that spills, vnodes are slow for so long after a move, until their keys are cached again.
 const WARM_UP: Duration = Duration::from_secs(30);
 
@@ -41,14 +40,19 @@ fn unheard(identity: &Identity) -> Worker {
 
 impl Leader {
     /// Brings the workers' speeds, the offered load and the vnodes' costs up to date.
-    pub(super) fn measure(&mut self, now: Instant) {
-        let demands = self.sealer.demands(now).into_values();
-        let offered = demands.map(|it| it.rows_per_second + it.waiting_rows as f64 / WAITING_ROWS_SECONDS).sum();
+    pub(super) fn measure(&mut self, now: Instant, elapsed: Duration) {
+        let demands = self.sealer.demands(now);
+        let [rows, waiting] =
+            [|it: &Demand| it.rows, |it: &Demand| it.waiting_rows].map(|of| demands.values().map(of).sum());
+        let offered = self.planning.offered.observe(rows, elapsed) + waiting as f64 / WAITING_ROWS_SECONDS;
+        if self.planning.offered.take_leap() {
+            self.crews.values_mut().for_each(|crew| crew.meter.begin_anew());
+        }
         let pools = self.crews.keys().filter(|replica| replica.is_first());
         let speeds = BTreeMap::from_iter(pools.flat_map(|first| self.speeds(now, first.team.pool())));
         for crew in self.crews.values_mut() {
             crew.meter.offered_rows_per_second = offered;
-            crew.meter.are_rows_held_back = self.sealer.waited(now) > HELD_BACK;
+            crew.meter.waited = self.sealer.waited(now);
             let (roster, members) = (&mut crew.steering.roster, self.ledger.replica(&crew.id).members);
             roster.iter_mut().for_each(|seat| seat.speed = speeds.get(&seat.identity.name).copied().unwrap_or(1.0));
             if self.ledger.replica(&crew.id).is_building() {
@@ -105,6 +109,12 @@ impl Leader {
             has_heard_all,
             is_moving: pool.moving.is_some(),
             is_unused,
+            is_young: self.planning.offered.is_young(),
+            holds_back: crews().any(|crew| self.foremost(now, crew).meter.holds_back(now)),
+            pause: crews()
+                .map(|crew| crew.steering.idle_in_handover() + crew.admission.interval)
+                .max()
+                .unwrap_or_default(),
             is_small: workers.iter().filter(|worker| worker.is_fit).count() < from_workers,
             has_just_grown: settled_size < from_workers,
             twins_obstacle: self.twins_obstacle(first.team.pool()),
@@ -166,6 +176,7 @@ impl Leader {
             owners: members.owners.clone(),
             is_tight: self.members_of(crew).any(|it| it.vitals.state_bytes > it.identity.memory_budget / 2),
             costs,
+            latest: crew.vnode_costs.latest.clone(),
         })
     }
 

@@ -3,7 +3,7 @@
 //! - Twin A is the team as it would be without twins. It alone stops views, and splits, sinks and stopped views use only
 //!   its checkpoints. So twin B can be closed at any moment, and nothing is lost.
 //! - Twin B begins from A's checkpoint, and runs only for as long as it has stopped the same views as A.
-//! - Sealing, admission and backfills go by the twin that is ahead.
+//! - Sealing, admission and backfills go by the twin that is ahead, until the load needs the workers of both.
 //! - A twin does not pause for a move while the other is pausing, recovering or behind.
 
 use std::time::Duration;
@@ -50,12 +50,18 @@ impl Leader {
         self.twin_of(crew).filter(|twin| self.has_started(twin))
     }
 
-    /// This crew, or its twin if that holds producers back less.
+    /// This crew, or its twin if that holds producers back less. But a twin B that is to give way to the load must not set the pace,
+    /// or A would never catch up with it.
     pub(super) fn foremost<'a>(&'a self, now: Instant, crew: &'a Crew) -> &'a Crew {
         let lead = |Crew { admission, .. }: &Crew| {
             (admission.short_of_memory.is_none() && admission.room(now) > 0, admission.computed())
         };
-        self.started_twin_of(crew).filter(|twin| lead(twin) > lead(crew)).unwrap_or(crew)
+        let is_giving_way = |twin: &&Crew| {
+            self.plan_of(crew.id.team.pool()).is_some_and(|plan| plan.layout.is_too_busy_for_twins(&crew.id.team))
+                && twin.id.twin == Twin::B
+                && !crew.steering.is_recovering(now, &self.ledger.replica(&crew.id))
+        };
+        self.started_twin_of(crew).filter(|twin| !is_giving_way(twin) && lead(twin) > lead(crew)).unwrap_or(crew)
     }
 
     fn is_behind(&self, now: Instant, crew: &Crew, twin: &Crew, by: Duration) -> bool {

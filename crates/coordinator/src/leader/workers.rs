@@ -12,7 +12,7 @@ use crate::Config;
 use crate::log::{ReplicaLedger, ReplicaRecord};
 use crate::measure::{self, LoadMeter, VnodeCosts};
 use crate::seal::unsaved::{allowance, pressure};
-use crate::seal::{Activity, Admission, EpochCosts, Headway, Sighting};
+use crate::seal::{Activity, Admission, EpochCosts, Headway, Restraint, Sighting};
 use crate::steer::{RunOrders, Steering, assignment};
 use crate::trace::Tracer;
 
@@ -270,10 +270,19 @@ impl Crew {
             members: ledger.members.workers.len(),
             computed_rows: self.admission.rows_upto(computed),
             backlog_age: self.admission.backlog_age(now),
+            is_moving: self.steering.is_rebalancing(),
             is_full: self.admission.short_of_memory.is_some(),
+            holds_back: self.meter.waited > self.admission.interval
+                && self.admission.restraint(now) == Some(Restraint::Compute),
         };
         // A backfill takes whatever time is left, which says nothing of the load unless the team falls behind.
-        let is_telling = !self.steering.is_rebalancing() && (!ledger.is_building() || sighting.is_behind());
+        let is_telling = !ledger.is_building() || sighting.is_behind();
+        // Neither does a move. But a team that is swamped may never get to the end of one.
+        let is_swamped =
+            (sighting.holds_back || self.meter.holds_back(now) || self.meter.load().is_none() && sighting.is_behind())
+                && !self.steering.is_handing_over()
+                && !self.steering.is_recovering(now, ledger);
+        let is_telling = is_telling && (!sighting.is_moving || is_swamped);
         self.meter.observe(now, is_telling.then_some(sighting));
     }
 

@@ -11,12 +11,12 @@ use super::Average;
 use crate::planner::load_of_one;
 
 /// The load is averaged over about this long, and is known once it has been measured for the shorter time.
-const MEMORY: Duration = Duration::from_secs(8);
-const MEASURED_MIN: Duration = Duration::from_secs(2);
+pub const MEMORY: Duration = Duration::from_secs(8);
+pub const MEASURED_MIN: Duration = Duration::from_secs(2);
 /// Busy time is scaled by at most this factor, either way. A replica in one long epoch seems to get nowhere.
-const SCALE_MAX: f64 = 2.0;
+pub const SCALE_MAX: f64 = 2.0;
 /// A rate of this many rows a second says nothing.
-const ROWS_PER_SECOND_MIN: f64 = 1000.0;
+pub const ROWS_PER_SECOND_MIN: f64 = 1000.0;
 /// A replica is behind once rows have waited this long for it.
 const BEHIND: Duration = Duration::from_millis(800);
 /// But it is catching up if it is offered less than this share of what it computes.
@@ -24,7 +24,7 @@ const CATCHING_UP: f64 = 0.9;
 /// One that stays behind has at least the first strain, and the second if producers wait for it.
 const STRAIN_BEHIND: f64 = 0.95;
 const STRAIN_HOLDING_BACK: f64 = 1.2;
-/// Friction rises by this much in a second, and fades in about this time.
+/// Friction rises by this much in a second, or faster if producers wait, and fades in about this time.
 const FRICTION_RISE: f64 = 0.08;
 const FRICTION_MEMORY: Duration = Duration::from_secs(60);
 /// It is at most this share of the strain. Workers that are all but idle are behind for some other cause, such as the store.
@@ -39,6 +39,10 @@ pub struct Sighting {
     pub backlog_age: Duration,
     /// Its members hold producers back for lack of memory, as if they were at their limit.
     pub is_full: bool,
+    /// Rows wait outside because it has no time for them.
+    pub holds_back: bool,
+    /// Its members are not those that its strain is worked out for, or it works off the backlog of their coming.
+    pub is_moving: bool,
 }
 
 impl Sighting {
@@ -57,10 +61,12 @@ pub struct LoadMeter {
     uncounted_rows: u64,
     /// As [`crate::planner::Team::friction`].
     pub friction: f64,
-    /// The rows that are offered to it in a second. The leader keeps this up to date, and the next two.
+    /// The rows that are offered to it in a second. The leader keeps this up to date, and the other public figures below.
     pub offered_rows_per_second: f64,
-    /// Whether those have to wait for room.
-    pub are_rows_held_back: bool,
+    /// For how long those have waited for room.
+    pub waited: Duration,
+    /// When it last held producers back.
+    held_back: Option<Instant>,
     /// As the last plan has it.
     pub strain: Option<f64>,
 }
@@ -76,7 +82,8 @@ impl LoadMeter {
             uncounted_rows: 0,
             friction: 0.0,
             offered_rows_per_second: 0.0,
-            are_rows_held_back: false,
+            waited: Duration::ZERO,
+            held_back: None,
             strain: None,
         }
     }
@@ -99,13 +106,27 @@ impl LoadMeter {
         );
 
         let is_catching_up = self.scale() < CATCHING_UP;
-        let is_behind = sighting.is_behind() && !is_catching_up || sighting.is_full;
-        let least = if self.are_rows_held_back { STRAIN_HOLDING_BACK } else { STRAIN_BEHIND };
-        if !is_behind {
-            self.friction *= (-elapsed.div_duration_f64(FRICTION_MEMORY)).exp();
-        } else if self.strain.is_some_and(|strain| strain < least && self.friction < FRICTION_SHARE_MAX * strain) {
-            self.friction += FRICTION_RISE * elapsed.as_secs_f64();
+        self.held_back = if sighting.holds_back { Some(now) } else { self.held_back };
+        let holds_back = self.holds_back(now);
+        let is_behind = (sighting.is_behind() || holds_back) && !is_catching_up || sighting.is_full;
+        let least = if holds_back || self.waited > BEHIND { STRAIN_HOLDING_BACK } else { STRAIN_BEHIND };
+        match self.strain.filter(|strain| is_behind && !sighting.is_moving && *strain < least) {
+            Some(strain) if self.friction < FRICTION_SHARE_MAX * strain => {
+                let urgent = if holds_back { (least - strain) / MEASURED_MIN.as_secs_f64() } else { 0.0 };
+                self.friction += FRICTION_RISE.max(urgent) * elapsed.as_secs_f64();
+            }
+            _ => self.friction *= (-elapsed.div_duration_f64(FRICTION_MEMORY)).exp(),
         }
+    }
+
+    /// Admission opens and closes with each epoch, so this goes by the last few.
+    pub fn holds_back(&self, now: Instant) -> bool {
+        self.held_back.is_some_and(|then| now - then < BEHIND)
+    }
+
+    /// The load is another from now on.
+    pub fn begin_anew(&mut self) {
+        (self.busy_cores.span, self.load.span, self.offered_rows.span, self.computed_rows.span) = Default::default();
     }
 
     fn scale(&self) -> f64 {
@@ -139,8 +160,15 @@ mod tests {
         let mut meter = LoadMeter { offered_rows_per_second, ..LoadMeter::new(start) };
         for tick in 1..=10 * seconds {
             meter.strain = meter.load().map(|load| load / 20.0 + meter.friction);
-            let sighting =
-                Sighting { busy_cores: 10.0, members: 1, computed_rows: 10_000, backlog_age, is_full: false };
+            let sighting = Sighting {
+                busy_cores: 10.0,
+                members: 1,
+                computed_rows: 10_000,
+                backlog_age,
+                is_moving: false,
+                is_full: false,
+                holds_back: false,
+            };
             meter.observe(start + Duration::from_millis(100) * tick, Some(sighting));
         }
         (20.0 * meter.strain.unwrap()).round() / 20.0

@@ -1,12 +1,14 @@
 //! What the leader measures for the [planner](crate::planner). Nothing here decides anything.
 
 mod load;
+mod offered;
 mod speeds;
 mod vnodes;
 
 use std::time::Duration;
 
 pub use load::{LoadMeter, Sighting};
+pub use offered::OfferMeter;
 pub use speeds::{Pace, Runner, relative_speeds};
 pub use vnodes::VnodeCosts;
 

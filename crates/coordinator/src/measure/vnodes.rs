@@ -28,11 +28,14 @@ pub struct VnodeCosts {
     /// By vnode: its last report, in cores.
     reported: Vec<f64>,
     costs: Vec<Cost>,
+    /// By vnode: its time in the last window alone.
+    pub latest: Vec<f64>,
 }
 
 impl VnodeCosts {
     pub fn new(now: Instant) -> VnodeCosts {
-        VnodeCosts { began: now, windows: 0, reported: vec![0.0; VNODES], costs: vec![Cost::default(); VNODES] }
+        let [reported, latest] = [(); 2].map(|()| vec![0.0; VNODES]);
+        VnodeCosts { began: now, windows: 0, reported, costs: vec![Cost::default(); VNODES], latest }
     }
 
     /// Takes a member's report on its vnodes in the present generation.
@@ -68,11 +71,12 @@ impl VnodeCosts {
         let overheads =
             sums.iter().filter(|it| it.vnodes > 0.0).map(|it| (it.busy - it.of_vnodes).max(0.0) / it.vnodes);
         let common = overheads.fold(f64::INFINITY, f64::min);
-        for ((owner, reported), cost) in owners.iter().zip(&mut self.reported).zip(&mut self.costs) {
+        let vnodes = self.costs.iter_mut().zip(&mut self.latest);
+        for ((owner, reported), (cost, latest)) in owners.iter().zip(&mut self.reported).zip(vnodes) {
             let Sums { vnodes, of_vnodes, busy } = sums[owner.index()];
             let share = if of_vnodes > 0.0 { std::mem::take(reported) / of_vnodes } else { 1.0 / vnodes };
-            let time = common + share * (busy - common * vnodes).max(0.0);
-            cost.time += (time - cost.time) / f64::from(self.windows);
+            *latest = common + share * (busy - common * vnodes).max(0.0);
+            cost.time += (*latest - cost.time) / f64::from(self.windows);
         }
     }
 

@@ -24,6 +24,21 @@ pub struct Staff {
     pub memory_bytes: f64,
 }
 
+/// The measurements from which the strains of other layouts are forecast.
+///
+/// Nobody knows how well a team scales, so a move has to pay in the worst case. A home that grows pays for its width. One that
+/// shrinks gains nothing from being narrower, and meets as much friction as the most strained one has. So no move overshoots.
+#[derive(Clone)]
+struct Forecast {
+    loads: BTreeMap<TeamId, f64>,
+    /// By group, the workers that each of its homes has had.
+    staffs: Vec<[Staff; 2]>,
+    /// That of the most strained home.
+    friction: f64,
+    /// How much of any friction counts.
+    friction_share: f64,
+}
+
 #[derive(Clone)]
 pub struct Draft<'a> {
     pub survey: &'a Survey,
@@ -33,10 +48,8 @@ pub struct Draft<'a> {
     pub is_shared: bool,
     /// As [`Layout::weights`].
     pub weights: BTreeMap<TeamId, f64>,
-    /// What the teams are judged by: their weights, or their measured loads.
-    pub loads: BTreeMap<TeamId, f64>,
-    /// How much of each team's friction counts.
-    pub friction_share: f64,
+    /// Without it the teams are judged by their weights.
+    forecast: Option<Forecast>,
     pub reasons: Vec<String>,
     staffs: BTreeMap<Home, Staff>,
     /// For each worker, the number of its machine. For each machine, how many workers it has in each home.
@@ -62,9 +75,8 @@ impl<'a> Draft<'a> {
             groups,
             homes: vec![None; survey.workers.len()],
             is_shared: false,
-            loads: weights.clone(),
             weights,
-            friction_share: 0.0,
+            forecast: None,
             reasons: Vec::new(),
             staffs: BTreeMap::new(),
             residents: vec![BTreeMap::new(); sizes.len()],
@@ -85,14 +97,28 @@ impl<'a> Draft<'a> {
         }
     }
 
-    pub fn with_friction(self, friction_share: f64) -> Draft<'a> {
-        Draft { friction_share, ..self }
+    /// From now on strains are forecast from the present homes and their loads. A team that has not been measured has none.
+    pub fn forecast_from_here(&mut self, friction_share: f64) {
+        let loads = self.survey.teams.iter().map(|team| (team.id.clone(), team.load.unwrap_or(0.0))).collect();
+        let of_group = |group| {
+            let [a, b] = Twin::BOTH.map(|twin| self.staff(Home { group, twin }));
+            [a, if self.groups[group].has_twins { b } else { a }]
+        };
+        let staffs = (0..self.groups.len()).map(of_group).collect();
+        let forecast = Forecast { loads, staffs, friction: 0.0, friction_share };
+        self.forecast = Some(forecast.clone());
+        let friction = self.most_strained(self.all_homes()).map_or(0.0, |home| self.friction(home.group));
+        self.forecast = Some(Forecast { friction, ..forecast });
     }
 
-    /// The measured loads, if all teams have one and none is being split off.
-    pub fn measured_loads(&self) -> Option<BTreeMap<TeamId, f64>> {
-        let load = |team: &Team| Some((team.id.clone(), team.load.filter(|_| team.starting_share.is_none())?));
-        self.survey.teams.iter().map(load).collect()
+    /// Makes the cores that each team needs just now its weight.
+    pub fn weigh_by_loads(&mut self) {
+        for group in 0..self.groups.len() {
+            let members = self.staff(Home { group, twin: Twin::A }).workers;
+            let cores = |team: &Team| (team.id.clone(), lag::busy_cores(team.load.unwrap_or(0.0), members));
+            let weights = Vec::from_iter(self.teams(group).map(cores));
+            self.weights.extend(weights);
+        }
     }
 
     pub fn homes_of(&self, group: usize) -> impl Iterator<Item = Home> + use<> {
@@ -112,7 +138,12 @@ impl<'a> Draft<'a> {
     }
 
     pub fn load(&self, group: usize) -> f64 {
-        self.groups[group].teams.iter().map(|team| self.loads[team]).sum()
+        let loads = self.forecast.as_ref().map_or(&self.weights, |forecast| &forecast.loads);
+        self.groups[group].teams.iter().map(|team| loads[team]).sum()
+    }
+
+    fn friction(&self, group: usize) -> f64 {
+        self.teams(group).map(|team| team.friction).fold(0.0, f64::max)
     }
 
     pub fn state_bytes(&self, group: usize) -> f64 {
@@ -129,13 +160,24 @@ impl<'a> Draft<'a> {
         self.teams(group).map(|team| team.essential_bytes).sum::<f64>() <= MEMORY_SHARE_MAX * memory_bytes
     }
 
-    fn strain_with(&self, group: usize, staff: Staff) -> f64 {
-        let friction = self.friction_share * self.teams(group).map(|team| team.friction).fold(0.0, f64::max);
-        lag::strain(self.load(group), staff.workers, staff.cores, self.groups[group].teams.len()) + friction
+    fn strain_with(&self, Home { group, twin }: Home, staff: Staff) -> f64 {
+        match &self.forecast {
+            _ if staff.workers == 0 => f64::INFINITY,
+            None => self.load(group) / staff.cores,
+            Some(forecast) => {
+                let had = forecast.staffs[group][twin as usize];
+                let shrinks = staff.workers < had.workers;
+                let friction = self.friction(group).max(if shrinks { forecast.friction } else { 0.0 });
+                let (workers, teams) = (staff.workers.max(had.workers), self.groups[group].teams.len());
+                let crowding = lag::crowding(staff.workers, staff.cores) / lag::crowding(had.workers, had.cores);
+                (lag::strain(self.load(group), workers, staff.cores, teams) + forecast.friction_share * friction)
+                    * crowding.max(1.0)
+            }
+        }
     }
 
     pub fn strain(&self, home: Home) -> f64 {
-        self.strain_with(home.group, self.staff(home))
+        self.strain_with(home, self.staff(home))
     }
 
     pub fn most_strained(&self, homes: impl Iterator<Item = Home>) -> Option<Home> {
@@ -234,7 +276,7 @@ impl<'a> Draft<'a> {
                 && let Some(worker) = (0..self.homes.len()).filter(may_go).min_by_key(spreading)
             {
                 let left = self.staff(donor).with(self.own_staff(worker), -1.0);
-                donors.push((left.workers < self.least(donor), worker, self.strain_with(donor.group, left)));
+                donors.push((left.workers < self.least(donor), worker, self.strain_with(donor, left)));
             }
         }
         let best = donors.into_iter().min_by(|a, b| a.0.cmp(&b.0).then(a.2.total_cmp(&b.2)));
@@ -296,14 +338,18 @@ impl<'a> Draft<'a> {
         self.groups[group].obstacle = obstacle;
     }
 
-    /// The most state that a core must load to get here from that draft of the same groups.
-    pub fn bytes_a_core_from(&self, before: &Draft) -> f64 {
+    /// For each home that differs from that draft of the same groups: the state that a core of its members must load meanwhile.
+    ///
+    /// A home that grows loads nothing, but its joiners do so while they still serve their former homes.
+    pub fn loads_from(&self, before: &Draft) -> Vec<(Home, f64)> {
+        let change = |home: &Home| self.staff(*home).workers.cmp(&before.staff(*home).workers);
+        let bytes_a_core = |home: Home| self.state_bytes(home.group) / self.staff(home).cores;
+        let of_joiners = self.all_homes().filter(|home| change(home).is_gt()).map(bytes_a_core).fold(0.0, f64::max);
         let loaded = |home: Home| {
-            let (old, new) = (before.staff(home), self.staff(home));
-            let share = if new.workers > old.workers { 1.0 } else { (1.0 - new.cores / old.cores).max(0.0) };
-            self.state_bytes(home.group) * share / new.cores
+            let given_up = (1.0 - self.staff(home).cores / before.staff(home).cores).max(0.0);
+            (home, if change(&home).is_gt() { 0.0 } else { of_joiners.max(given_up * bytes_a_core(home)) })
         };
-        self.all_homes().map(loaded).fold(0.0, f64::max)
+        self.all_homes().filter(|home| change(home).is_ne()).map(loaded).collect()
     }
 
     pub fn assert_memory_is_kept(&self, before: &Draft) {

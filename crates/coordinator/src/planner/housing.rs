@@ -13,6 +13,10 @@ use super::{Group, Home, Layout, Survey, Team, Worker};
 /// A worker serves one team for so many of its threads, and at most so many teams. Each costs it the barriers of every epoch.
 const THREADS_PER_TEAM: usize = 2;
 const TEAMS_PER_WORKER_MAX: usize = 3;
+
+/// Teams share their workers only as far as that gives a group so many on average. Smaller groups can't be evened out by whole
+/// workers, and wider teams cost more than the sharing gains.
+const GROUP_WORKERS: usize = 6;
 /// Twins end once the state takes this share of the memory of one of them.
 const TWINS_MEMORY_SHARE_MAX: f64 = 0.7;
 
@@ -23,6 +27,7 @@ pub fn house<'a>(survey: &'a Survey, before: &Layout) -> Draft<'a> {
     let weights = follow_weights(survey, &before.weights);
     let (groups, renumbered) = follow_groups(survey, before, &weights);
     let mut draft = Draft::new(survey, groups, weights);
+    draft.is_shared = if before.groups.is_empty() { do_most_serve_all(&draft) } else { before.is_shared };
     for (number, worker) in survey.workers.iter().enumerate() {
         let kept = before.homes.get(&worker.name).map(|home| {
             // The first team takes the views of a team that has ended, so it takes its workers too.
@@ -47,7 +52,7 @@ pub fn house<'a>(survey: &'a Survey, before: &Layout) -> Draft<'a> {
 pub fn mend(draft: &mut Draft) {
     loop {
         let before = (draft.homes.clone(), draft.groups.clone());
-        draft.is_shared = draft.groups.len() > 1 && draft.fit_workers < 2 * draft.groups.len();
+        draft.is_shared = must_share(draft);
         keep_twins_apart(draft);
         end_impossible_twins(draft);
         if !draft.is_shared && draft.fit_workers > 0 {
@@ -60,7 +65,22 @@ pub fn mend(draft: &mut Draft) {
     }
 }
 
-/// A new team takes its weight from the first team, and one that has ended gives it back.
+/// Having all workers serve all teams moves nearly all state. So that begins only once a group can't have a worker, or lacks
+/// memory that no other can spare, and ends only once each can have two.
+fn must_share(draft: &Draft) -> bool {
+    let is_pressed = draft.is_shared || draft.survey.teams.iter().any(|team| team.lacks_memory);
+    draft.groups.len() > 1 && draft.fit_workers < (1 + usize::from(is_pressed)) * draft.groups.len()
+}
+
+/// From which a new leader knows that the last one had them share.
+fn do_most_serve_all(draft: &Draft) -> bool {
+    let members = || draft.survey.workers.iter().filter(|worker| !worker.member_of.is_empty());
+    let serves_all = |it: &&Worker| draft.survey.teams.iter().all(|team| it.member_of.contains(&Replica::of(&team.id)));
+    draft.groups.len() > 1 && 2 * members().filter(serves_all).count() > members().count()
+}
+
+/// A new team takes its weight from the first team, and one that has ended gives it back. Its share is mostly a guess from its
+/// number of views, so it counts by its root, which is half way to even shares.
 fn follow_weights(survey: &Survey, before: &BTreeMap<TeamId, f64>) -> BTreeMap<TeamId, f64> {
     let (mut weights, first) = (before.clone(), &survey.teams[0].id);
     if weights.is_empty() {
@@ -69,15 +89,12 @@ fn follow_weights(survey: &Survey, before: &BTreeMap<TeamId, f64>) -> BTreeMap<T
     }
     let ended = weights.extract_if(.., |id, _| survey.teams.iter().all(|team| team.id != *id));
     let whole = ended.map(|(_, weight)| weight).sum::<f64>() + weights[first];
-    let mut left = whole;
-    for team in &survey.teams {
-        weights.entry(team.id.clone()).or_insert_with(|| {
-            let weight = whole * team.starting_share.map_or(0.0, f64::from);
-            left -= weight;
-            weight
-        });
-    }
-    weights.insert(first.clone(), left.max(0.0));
+    let new = Vec::from_iter(survey.teams.iter().filter(|team| !weights.contains_key(&team.id)));
+    let shares = Vec::from_iter(new.iter().map(|team| (&team.id, team.starting_share.map_or(0.0, f64::from))));
+    let left = (1.0 - shares.iter().map(|(_, share)| share).sum::<f64>()).max(0.0);
+    let tempered = || shares.iter().copied().chain([(first, left)]).map(|(team, share)| (team, share.sqrt()));
+    let sum: f64 = tempered().map(|(_, share)| share).sum();
+    weights.extend(tempered().map(|(team, share)| (team.clone(), whole * share / sum)));
     weights
 }
 
@@ -101,12 +118,13 @@ fn follow_groups(
     let mut new = Vec::from_iter(survey.teams.iter().filter(|team| before.group_of(&team.id).is_none()));
     new.sort_by(|a, b| b.id.is_first().cmp(&a.id.is_first()).then(weights[&b.id].total_cmp(&weights[&a.id])));
     let size_max = teams_per_worker(survey);
+    let size_wanted = (survey.teams.len() * GROUP_WORKERS).div_ceil(survey.workers.len().max(1)).min(size_max);
     for team in new {
         let with_room = (0..groups.len()).filter(|group| groups[*group].teams.len() < size_max);
         let weight = |group: &usize| groups[*group].teams.iter().map(|team| weights[team]).sum::<f64>();
         let group = match team.starting_share {
             None => with_room.into_iter().find(|group| have_same_members(survey, &groups[*group].teams[0], &team.id)),
-            Some(_) if groups.len() < survey.teams.len().div_ceil(size_max) => None,
+            Some(_) if groups.len() < survey.teams.len().div_ceil(size_wanted) => None,
             Some(_) => with_room.min_by(|a, b| weight(a).total_cmp(&weight(b))),
         };
         match group {

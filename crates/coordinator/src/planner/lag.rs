@@ -9,9 +9,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_protocol::team::Replica;
-
-use super::Survey;
+use super::relief::Trial;
+use super::{Home, Survey};
 
 /// *Strain* is a load, as a share of the most that the workers could keep up with. Below this it causes no lag to speak of.
 pub const STRAIN_WITHOUT_LAG: f64 = 0.25;
@@ -20,19 +19,26 @@ const BACKLOG_SECONDS: f64 = 20.0;
 /// Lag that a move would have saved is forgotten in about this time. So a move must pay within it.
 const HORIZON: Duration = Duration::from_secs(180);
 /// The strain after a move is only a forecast, and is taken to be this much higher.
-pub const DOUBT: f64 = 1.1;
+pub const DOUBT: f64 = 1.05;
+/// A young load is expected to cost this much more once its state has grown.
+pub const GROWTH: f64 = 1.5;
+/// No move is made to save less lag than this, which nobody would notice.
+const NOTICEABLE: f64 = 0.07;
 /// A twin is worth as much as this lag, for the faults that it hides.
 pub const TWINS_WORTH: f64 = 0.25;
 /// So is mending what causes no lag yet: a home that is too small, or a worker with too much state or too few vnodes.
 pub const TIDINESS_WORTH: f64 = 0.15;
 /// By each core.
 const LOADED_BYTES_PER_SECOND: f64 = 8e7;
-/// Even workers at their limit work a backlog off, since longer epochs make rows cheaper.
-const SPARE_SHARE_MIN: f64 = 0.2;
-/// With twice the members a team takes 2 to this power times the CPU time, since each member pays for each epoch.
-const OVERHEAD_EXPONENT: f64 = 0.15;
+/// With twice the members a team takes 2 to this power times the CPU time, since each member pays for each epoch and
+/// for each other member. Journal 5500 has the runs that it is fitted to.
+const OVERHEAD_EXPONENT: f64 = 0.3;
 /// And it waits so much longer for each stage's slowest member, unless its workers have other teams to compute for meanwhile.
 const WAITING_EXPONENT: f64 = 0.17;
+
+/// A team with this many members times the root of their threads takes twice as long again, since every stage sends more frames
+/// and waits for the worst of more hiccups. So growing gains nothing beyond 16 members of six threads, or 38 of one.
+const CROWD: f64 = 64.0;
 
 /// A second at the workers' limit. Beyond that the backlog grows.
 pub fn lag(strain: f64) -> f64 {
@@ -45,42 +51,71 @@ pub fn load_of_one(busy_cores: f64, members: usize) -> f64 {
     busy_cores / (members.max(1) as f64).powf(OVERHEAD_EXPONENT)
 }
 
-/// The strain of workers with so many cores in all, which serve so many teams.
-pub fn strain(load: f64, workers: usize, cores: f64, teams: usize) -> f64 {
-    match workers {
-        0 => f64::INFINITY,
-        _ => load * (workers as f64).powf(OVERHEAD_EXPONENT + WAITING_EXPONENT / teams as f64) / cores,
-    }
+/// The inverse of that.
+pub fn busy_cores(load: f64, members: usize) -> f64 {
+    load / load_of_one(1.0, members)
 }
 
-/// What a move causes in which a core has to load so much state. Its team gets little done meanwhile, so the lag grows for as
-/// long as that takes. The backlog is then worked off in the time that the new strain leaves.
+/// The strain of workers with so many cores in all, which serve so many teams.
+pub fn strain(load: f64, workers: usize, cores: f64, teams: usize) -> f64 {
+    load * (workers as f64).powf(OVERHEAD_EXPONENT + WAITING_EXPONENT / teams as f64) / cores
+}
+
+/// By how much that understates the strain of so many workers with so many cores.
+pub fn crowding(workers: usize, cores: f64) -> f64 {
+    1.0 + workers as f64 * cores / CROWD.powi(2)
+}
+
+/// For how long a core is busy with loading so much state.
+pub fn loading(bytes_a_core: f64) -> Duration {
+    Duration::try_from_secs_f64(bytes_a_core / LOADED_BYTES_PER_SECOND).unwrap_or(HORIZON)
+}
+
+/// What a move causes in which a core has to load so much state. Its team gets little done meanwhile, and nothing during the
+/// handover. The backlog is then worked off in the time that the new strain leaves, or counts as any other that stays.
 pub fn lag_caused(survey: &Survey, bytes_a_core: f64, strain_after: f64) -> f64 {
-    let seconds = bytes_a_core / LOADED_BYTES_PER_SECOND;
-    survey.move_lag * (1.0 + seconds * seconds / 2.0) / (1.0 - strain_after).max(SPARE_SHARE_MIN)
+    let lost = (survey.pause + loading(bytes_a_core)).as_secs_f64();
+    let lasts = lost / (1.0 - strain_after).max(f64::EPSILON);
+    survey.move_lag * (1.0 + lost * (lasts / 2.0).min(BACKLOG_SECONDS))
 }
 
 /// The lag that each kind of move would have saved by now.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Regrets {
     pub deal: Regret,
+    /// The homes that the deal would give workers to. What was saved for others does not count for it.
+    pub takers: Vec<Home>,
     pub ending_twins: Regret,
     /// Twins are worth having for longer than the [`HORIZON`], so this only grows while there is room for them.
     pub making_twins: f64,
     /// What twins have lately cost that did not last. The next ones must make up for it.
     pub twins_debt: f64,
-    pub reliefs: BTreeMap<Replica, Regret>,
+    pub reliefs: BTreeMap<Home, Trial>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Regret(f64);
 
 impl Regret {
-    /// Adds the lag that the move would have `saved` during `elapsed`, and says whether the move has now paid for itself.
+    /// Adds the lag that the move would have `saved` during `elapsed`, which may be less than none.
+    pub fn add(&mut self, elapsed: Duration, saved: f64) {
+        self.0 = (self.0 * (-elapsed.div_duration_f64(HORIZON)).exp() + saved * elapsed.as_secs_f64()).max(0.0);
+    }
+
+    pub fn is_none(self) -> bool {
+        self.0 == 0.0
+    }
+
+    /// Whether the move has paid for itself, and would again if it went on to save so much.
+    pub fn covers(self, saved: f64, caused: f64) -> bool {
+        self.0 >= caused && saved * HORIZON.as_secs_f64() >= caused && saved >= NOTICEABLE
+    }
+
+    /// Both of the above, for a move that must have saved lag without a break.
     pub fn pays(&mut self, elapsed: Duration, saved: f64, caused: f64) -> bool {
-        let kept = self.0 * (-elapsed.div_duration_f64(HORIZON)).exp();
-        self.0 = if saved > 0.0 { kept + saved * elapsed.as_secs_f64() } else { 0.0 };
-        self.0 >= caused && saved * HORIZON.as_secs_f64() >= caused
+        self.add(elapsed, saved);
+        self.0 = if saved > 0.0 { self.0 } else { 0.0 };
+        self.covers(saved, caused)
     }
 }
 

@@ -28,7 +28,7 @@ use std::time::Duration;
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{Name, TeamId};
 
-pub use lag::load_of_one;
+pub use lag::{STRAIN_WITHOUT_LAG, load_of_one};
 pub use relief::{Relieving, Spread};
 
 /// `workers_needed` is the number of workers that would be this busy. The rest is what a recovery runs on.
@@ -50,6 +50,12 @@ pub struct Survey {
     pub is_moving: bool,
     /// The pool has no view, so it has no load and no state to move.
     pub is_unused: bool,
+    /// The load has only just begun, or leapt. Its rows will cost more once the state has grown, and so will moves.
+    pub is_young: bool,
+    /// Producers are kept waiting, so nobody knows how much more they would send.
+    pub holds_back: bool,
+    /// For how long a move holds a team up that has next to nothing to load.
+    pub pause: Duration,
     /// The pool has too few fit workers to make twins.
     pub is_small: bool,
     /// It has too few by its [settled size](freshet_protocol::team::SettledSize).
@@ -117,9 +123,9 @@ pub struct Layout {
     /// That of the first team comes first.
     groups: Vec<Group>,
     homes: BTreeMap<Name, Home>,
-    /// The pool has under two workers for each group, so all of them serve every team.
+    /// The pool has too few workers to give each group some, so all of them serve every team.
     is_shared: bool,
-    /// Each team's share of the work: its last load that said anything, or an estimate.
+    /// Each team's share of the work: the cores of its last load that said anything, or an estimate.
     weights: BTreeMap<TeamId, f64>,
     regrets: lag::Regrets,
 }
@@ -143,7 +149,11 @@ pub fn plan(survey: &Survey, before: &Layout) -> Plan {
         choices::choose(&mut draft, &mut regrets);
         draft.assert_memory_is_kept(&housed);
         housing::mend(&mut draft);
-        reliefs = relief::relieve_all(&housed, &mut regrets);
+        // A team makes one move at a time, and a greater one is about to come.
+        let must_end_twins = !regrets.ending_twins.is_none();
+        if !must_end_twins && draft.homes == housed.homes {
+            reliefs = relief::relieve_all(&housed, &mut regrets);
+        }
     }
     let (strains, reasons) = (draft.strains(), std::mem::take(&mut draft.reasons));
     let layout = draft.into_layout(regrets);
@@ -190,6 +200,11 @@ impl Layout {
 
     pub fn has_twins(&self, team: &TeamId) -> bool {
         self.group_of(team).is_some_and(|group| self.groups[group].has_twins)
+    }
+
+    /// Whether the team has no twins since the load needs their workers.
+    pub fn is_too_busy_for_twins(&self, team: &TeamId) -> bool {
+        self.twins_reason(team) == choices::TOO_BUSY
     }
 
     /// Why the team has twins, or why it has none.

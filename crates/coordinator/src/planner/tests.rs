@@ -1,3 +1,5 @@
+mod reliefs;
+
 use super::*;
 
 /// A pool whose members follow each plan at once.
@@ -26,6 +28,7 @@ impl Bench {
             has_heard_all: true,
             twins_obstacle: Some("twins are turned off"),
             move_lag: 1.0,
+            pause: Duration::from_millis(500),
             ..Survey::default()
         };
         let mut bench = Bench { survey, layout: Layout::default() };
@@ -37,7 +40,7 @@ impl Bench {
     }
 
     fn of_24() -> Bench {
-        Bench::new(24, 24, 1, &[0.5, 0.25])
+        Bench::new(24, 24, 1, &[0.8, 0.1])
     }
 
     /// Says how often a worker has changed its home.
@@ -63,8 +66,9 @@ impl Bench {
         (1..=600).find(|_| self.run(1) > 0)
     }
 
+    /// As the cores that two workers would be busy for.
     fn load(&mut self, loads: &[f64]) {
-        self.survey.teams.iter_mut().zip(loads).for_each(|(team, load)| team.load = Some(*load));
+        self.survey.teams.iter_mut().zip(loads).for_each(|(team, load)| team.load = Some(load_of_one(*load, 2)));
     }
 
     fn members(&self, team: usize, twin: Twin) -> Vec<&Worker> {
@@ -92,7 +96,7 @@ fn workers_follow_a_lasting_load_and_not_a_swinging_one() {
         assert_eq!(bench.run(20), 0);
     }
     bench.load(&[2.4, 1.5, 1.5]);
-    assert!(bench.run(20) > 0 && bench.sizes()[0] >= 10, "{:?}", bench.sizes());
+    assert!(bench.run(20) > 0 && bench.sizes()[0] >= 9, "{:?}", bench.sizes());
     assert_eq!(bench.run(600), 0);
 }
 
@@ -116,7 +120,7 @@ fn only_a_grave_imbalance_is_mended_while_an_earlier_move_goes_on() {
         bench.load(&[load, 3.0, 1.5]);
         bench.seconds_until_move()
     };
-    assert_eq!([wait(2.0), wait(6.0)], [None, Some(1)]);
+    assert_eq!([wait(2.0), wait(6.0)], [None, Some(2)]);
 }
 
 #[test]
@@ -127,7 +131,7 @@ fn a_plan_before_any_worker_has_come_leaves_later_teams_their_shares() {
     bench.survey.workers = (0..24).map(|number| worker(number, 24, 1)).collect();
     bench.run(1);
     bench.survey.is_unused = false;
-    bench.survey.teams.extend([team(1, Some(0.5)), team(2, Some(0.25))]);
+    bench.survey.teams.extend([team(1, Some(0.8)), team(2, Some(0.1))]);
     bench.run(1);
     assert_eq!(bench.sizes(), Bench::of_24().sizes());
 }
@@ -191,14 +195,81 @@ fn no_worker_owns_more_than_a_leave_may_move() {
 }
 
 #[test]
-fn no_team_is_left_without_workers() {
+fn no_team_is_left_without_workers_and_all_share_only_from_when_they_must_until_there_are_plenty() {
     let mut bench = Bench::of_24();
-    for survivors in [12, 6, 5, 1] {
-        bench.survey.workers[survivors..].iter_mut().for_each(|worker| worker.is_fit = false);
+    for (survivors, do_share) in [(12, false), (5, false), (3, false), (2, true), (1, true), (5, true), (6, false)] {
+        bench.survey.workers.iter_mut().zip(0..).for_each(|(worker, number)| worker.is_fit = number < survivors);
         bench.run(1);
         let sizes = bench.sizes();
-        assert!(if survivors < 6 { sizes == [survivors; 3] } else { !sizes.contains(&0) }, "{sizes:?}");
+        assert!(!sizes.contains(&0) && (sizes == [survivors; 3]) == do_share, "{survivors}: {sizes:?}");
+        if do_share {
+            bench.survey.workers.iter_mut().filter(|it| !it.is_fit).for_each(|it| it.member_of.clear());
+            bench.layout = Layout::default();
+        }
     }
+}
+
+/// Each team's cost rises with its width to some power, and it falls behind at some busy share. The planner knows neither.
+#[test]
+fn a_steady_load_never_sends_workers_back_however_the_teams_scale() {
+    for (power, limit) in [0.0, 0.3, 0.6].into_iter().flat_map(|power| [0.4, 0.6, 0.9].map(|limit| (power, limit))) {
+        let mut bench = Bench::new(50, 1, 6, &[0.3, 0.16, 0.15, 0.14, 0.1, 0.09]);
+        let (cores, mut history) = ([8.0, 20.0, 45.0, 10.0, 35.0, 10.0, 5.0], vec![bench.sizes()]);
+        for _ in 0..900 {
+            let sizes = bench.sizes();
+            for ((team, workers), cores) in bench.survey.teams.iter_mut().zip(sizes).zip(cores) {
+                let busy = cores * (workers as f64 / 7.0).powf(power);
+                team.load = Some(load_of_one(busy, workers));
+                let strain = lag::strain(load_of_one(busy, workers), workers, 6.0 * workers as f64, 1);
+                team.friction = if busy > limit * 6.0 * workers as f64 { (1.2 - strain).max(0.0) } else { 0.0 };
+            }
+            if bench.run(1) > 0 {
+                history.push(bench.sizes());
+            }
+        }
+        let is_one_way = |team| {
+            let sizes = Vec::from_iter(history.iter().map(|sizes: &Vec<usize>| sizes[team]));
+            sizes.is_sorted() || sizes.iter().rev().is_sorted()
+        };
+        assert!((2..=4).contains(&history.len()) && (0..7).all(is_one_way), "{power}, {limit}: {history:?}");
+        assert!(history.iter().flatten().all(|workers| *workers <= 16), "{power}, {limit}: {history:?}");
+    }
+}
+
+#[test]
+fn a_young_load_is_dealt_out_before_it_causes_lag_and_in_the_move_that_ends_the_twins() {
+    let after = |is_young| {
+        let mut bench = Bench::new(50, 1, 6, &[0.3, 0.16, 0.15, 0.14, 0.1, 0.09]);
+        bench.survey.twins_obstacle = None;
+        bench.run(10);
+        assert_eq!(bench.twins(), [true; 7]);
+        bench.survey.is_young = is_young;
+        bench.load(&[0.5, 2.0, 14.0, 1.0, 2.0, 1.0, 0.5]);
+        let seconds = bench.seconds_until_move();
+        (seconds, bench.twins().contains(&true), bench.sizes()[2] > 8)
+    };
+    assert_eq!(after(true), (Some(1), false, true));
+    assert!(after(false).1);
+}
+
+#[test]
+fn no_twin_outlasts_producers_that_wait_for_busy_workers() {
+    let mut bench = Bench::of_24();
+    bench.survey.twins_obstacle = None;
+    bench.run(10);
+    bench.load(&[0.1, 3.6, 0.1]);
+    (bench.survey.holds_back, bench.survey.teams[2].load) = (true, None);
+    bench.run(1);
+    assert_eq!(bench.twins(), [false; 3]);
+}
+
+#[test]
+fn teams_share_large_workers_only_in_a_pool_that_is_small_for_so_many_teams() {
+    let seats = |workers| {
+        let bench = Bench::new(workers, 1, 6, &[0.3, 0.25, 0.2, 0.1, 0.1]);
+        bench.survey.workers.iter().map(|worker| worker.member_of.len()).sum::<usize>() / workers
+    };
+    assert_eq!([50, 36, 24, 12].map(seats), [1, 1, 2, 3]);
 }
 
 #[test]
@@ -213,7 +284,7 @@ fn each_team_is_spread_over_the_machines() {
 
 #[test]
 fn a_large_worker_serves_several_teams_and_a_new_leader_moves_nothing() {
-    let mut bench = Bench::new(50, 1, 6, &[0.3, 0.25, 0.2, 0.1, 0.1]);
+    let mut bench = Bench::new(20, 1, 6, &[0.3, 0.25, 0.2, 0.1, 0.1]);
     assert!(bench.survey.workers.iter().all(|worker| worker.member_of.len() > 1));
     let seats = |bench: &Bench| {
         Vec::from_iter(
@@ -240,7 +311,7 @@ fn twins_get_what_is_left_over_team_by_team_and_give_way_within_seconds() {
         bench.twins()
     };
     assert_eq!(twins_after(600, [1.5, 3.5, 1.5]), [false; 3]);
-    assert_eq!(twins_after(60, [0.3, 3.0, 0.3]), [true, false, true]);
+    assert_eq!(twins_after(60, [0.3, 2.6, 0.3]), [true, false, true]);
     assert_eq!(twins_after(60, [0.3, 0.6, 0.3]), [true; 3]);
     assert_eq!(twins_after(3, [3.0, 6.0, 3.0]), [false; 3]);
     assert_eq!(bench.layout.twins_reason(&TeamId::default()), "the load needs over half of the workers");
@@ -257,7 +328,7 @@ fn twins_that_floods_keep_ending_come_back_ever_more_slowly() {
         assert_eq!(bench.seconds_until_move(), Some(1));
         wait
     });
-    assert!(waits[0] == 4 && waits.is_sorted_by(|a, b| 3 * a < 2 * b), "{waits:?}");
+    assert!(waits[0] == 5 && waits.is_sorted_by(|a, b| 3 * a < 2 * b), "{waits:?}");
 }
 
 #[test]

@@ -206,7 +206,7 @@ impl Sealer {
     }
 
     pub fn offer(&mut self, now: Instant, asker: Asker, batch: Batch) {
-        self.offered.note(now, &batch);
+        self.offered.note(&batch);
         let turn = self.turns.take(&asker.0, &batch);
         let place = self.offers.iter().rposition(|offer| offer.turn <= turn).map_or(0, |before| before + 1);
         self.offers.insert(place, Offer { asker, batch, since: now, turn });

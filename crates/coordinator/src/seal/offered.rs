@@ -2,7 +2,7 @@
 //!
 //! The rows that the workers compute say only what they can do. What is asked of them also shows in the rows that wait for
 //! room, and in the time for which producers are held back. A producer that is held back keeps its later rows to itself, so
-//! the rate is then only a lower bound.
+//! the count is then only a lower bound.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,14 +11,11 @@ use freshet_protocol::TableId;
 use freshet_protocol::gateway::Batch;
 use tokio::time::Instant;
 
-/// What was offered so long ago counts for one part in `e`.
-const MEMORY: Duration = Duration::from_secs(3);
-
 /// What producers ask of one table.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Demand {
-    /// Of all batches as they arrive, also of those that are refused later.
-    pub rows_per_second: f64,
+    /// Of all batches that have arrived, also of those that were refused later.
+    pub rows: u64,
     /// The rows that have arrived, and are in no epoch yet.
     pub waiting_rows: u64,
     /// For how long the oldest of those has waited. Beyond the epochs' interval, the table is being held back.
@@ -27,29 +24,21 @@ pub struct Demand {
 
 #[derive(Default)]
 pub struct Offered {
-    /// Each table's rate as of its last batch, and when that came.
-    rates: BTreeMap<TableId, (f64, Instant)>,
+    rows: BTreeMap<TableId, u64>,
 }
 
 fn rows_by_table(batch: &Batch) -> impl Iterator<Item = (TableId, u64)> {
     batch.writes.iter().map(|write| (write.table, write.slices.iter().map(|slice| u64::from(slice.rows)).sum()))
 }
 
-fn faded(rate: f64, age: Duration) -> f64 {
-    rate * (-age.div_duration_f64(MEMORY)).exp()
-}
-
 impl Offered {
-    pub fn note(&mut self, now: Instant, batch: &Batch) {
-        for (table, rows) in rows_by_table(batch) {
-            let (rate, since) = self.rates.entry(table).or_insert((0.0, now));
-            (*rate, *since) = (faded(*rate, now - *since) + rows as f64 / MEMORY.as_secs_f64(), now);
-        }
+    pub fn note(&mut self, batch: &Batch) {
+        rows_by_table(batch).for_each(|(table, rows)| *self.rows.entry(table).or_default() += rows);
     }
 
     /// Forgets the tables that are gone.
     pub fn retain(&mut self, exists: impl Fn(TableId) -> bool) {
-        self.rates.retain(|table, _| exists(*table));
+        self.rows.retain(|table, _| exists(*table));
     }
 
     /// `waiting` are the batches that are in no epoch yet, each with when it came.
@@ -59,8 +48,8 @@ impl Offered {
         waiting: impl Iterator<Item = (&'a Batch, Instant)>,
     ) -> BTreeMap<TableId, Demand> {
         let mut demands = BTreeMap::<TableId, Demand>::new();
-        for (&table, &(rate, since)) in &self.rates {
-            demands.entry(table).or_default().rows_per_second = faded(rate, now - since);
+        for (&table, &rows) in &self.rows {
+            demands.entry(table).or_default().rows = rows;
         }
         for (batch, since) in waiting {
             for (table, rows) in rows_by_table(batch) {

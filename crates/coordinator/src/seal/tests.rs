@@ -263,11 +263,11 @@ fn the_offered_load_counts_the_rows_that_are_held_back() {
         bench.now += Duration::from_millis(10);
         bench.write(ticket, Keys::Any, None);
     }
-    let Demand { rows_per_second, waiting_rows, waited } = bench.sealer.demands(bench.now)[&TABLE];
-    assert_eq!((rows_per_second.round(), waiting_rows, waited.as_millis()), (100.0, 2000, 19_990));
+    let Demand { rows, waiting_rows, waited } = bench.sealer.demands(bench.now)[&TABLE];
+    assert_eq!((rows, waiting_rows, waited.as_millis()), (2000, 2000, 19_990));
     bench.seal(Timestamp(0));
     let later = bench.sealer.demands(bench.now + Duration::from_secs(30))[&TABLE];
-    assert_eq!((later.rows_per_second.round(), later.waiting_rows), (0.0, 0));
+    assert_eq!((later.rows, later.waiting_rows), (2000, 0));
 }
 
 #[test]

@@ -59,6 +59,7 @@ use owed::Verdict;
 use preloads::Preloads;
 use relays::Relays;
 use replay::ReplayCost;
+use saves::SaveTimes;
 use shown::Shown;
 use successors::Successors;
 use warden::{Stall, TableChanges};
@@ -114,8 +115,7 @@ pub struct Steering {
     /// The checkpoint that the members were told to write.
     saving: Option<SaveOrder>,
     pub last_save: Instant,
-    /// How long the last checkpoint took, apart from the time that its uploads were spread over.
-    save_took: Duration,
+    save_times: SaveTimes,
     replay_cost: ReplayCost,
     /// When the store last kept a member waiting for [`OPTIONAL_PAUSE_MAX`].
     store_lagged: Option<Instant>,
@@ -147,7 +147,7 @@ impl Steering {
             catch_up: None,
             inherited: ledger.state.rebalances.iter().filter(|it| it.duration_ms == 0).cloned().collect(),
             saving: None,
-            save_took: Duration::ZERO,
+            save_times: SaveTimes::default(),
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
             replay_cost: ReplayCost::unknown(now),
@@ -260,7 +260,8 @@ impl Steering {
             .and_then(|save| self.roster.checkpoint(save.step, ledger, self.doctor.essential_bytes))
             .map(Arc::new);
         if let Some(save) = self.saving.filter(|_| checkpoint.is_some()) {
-            self.save_took = (now - self.last_save).saturating_sub(save.spread);
+            self.save_times.note((now - self.last_save).saturating_sub(save.spread));
+            [self.roster.usual_pause, _] = self.save_times.usual();
         }
         records.extend(checkpoint.clone().map(ReplicaRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.newest_checkpoint()));
@@ -274,6 +275,7 @@ impl Steering {
             furthest: admission.furthest(),
             hopeless: self.shown.hopeless_epoch(now, ledger),
             is_endless: self.stands_still,
+            is_hidden: self.twin.is_some_and(|twin| !twin.needs_cover),
         };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,
@@ -329,7 +331,7 @@ impl Steering {
                         } else if records.is_empty() {
                             let may_pause = self.is_store_calm(now, ledger)
                                 && self.twin.is_none_or(|twin| !twin.is_moving && !twin.needs_cover)
-                                && (self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
+                                && (self.save_times.last() < OPTIONAL_PAUSE_MAX || backlog_age > LATE);
                             let far = if ledger.id.team.is_fork() { LATE } else { FAR_BEHIND };
                             let lags = !ledger.settings().backpressure && admission.backlog_age(now) > far;
                             self.advance_move(now, ledger, may_pause, lags);

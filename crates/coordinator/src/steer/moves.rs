@@ -124,6 +124,8 @@ impl Steering {
                 _ => Cause::Team,
             };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
+            let is_deal = self.roster.deal.is_for_load && target.only_transfers();
+            let target = if is_deal { target.by_speeds(ledger.members, &self.roster) } else { target };
             self.begin_move(now, ledger, target, steps_back);
         }
     }

@@ -154,6 +154,8 @@ pub struct Deal {
     /// Some worker that means to stay is dealt to the team, although it may have yet to call.
     pub has_stayer: bool,
     pub sharers: Sharers,
+    /// The planner is moving workers between busy teams, so their speeds are known.
+    pub is_for_load: bool,
 }
 
 /// The other teams that need the memory of a team's workers. It has some only while those serve several teams.
@@ -170,6 +172,8 @@ pub struct Roster {
     /// What is usual in the whole pool, if that has other teams.
     pub pool_norm: Option<PoolNorm>,
     pub failure_timeout: Duration,
+    /// For how long a move holds the team up, which is about as long as a checkpoint takes.
+    pub usual_pause: Duration,
     workers: BTreeMap<Name, Known>,
     names: BTreeMap<Peer, Name>,
     made: Instant,
@@ -184,6 +188,7 @@ impl Roster {
             deal: Deal::default(),
             pool_norm: None,
             failure_timeout,
+            usual_pause: Duration::ZERO,
             workers: BTreeMap::new(),
             names: BTreeMap::new(),
             made: now,

@@ -1,12 +1,13 @@
 //! Decides when a replica writes a checkpoint, and of which step.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use freshet_protocol::Epoch;
 use freshet_protocol::control::{Order, SaveOrder};
 use tokio::time::Instant;
 
-use super::{Known, LATE, Steering};
+use super::{Known, LATE, OPTIONAL_PAUSE_MAX, Steering};
 use crate::log::ReplicaLedger;
 use crate::seal::Admission;
 
@@ -21,7 +22,44 @@ const STUCK_SAVE: Duration = Duration::from_secs(5);
 /// Between two members' uploads of a checkpoint that nothing waits for.
 const UPLOAD_SPACING: Duration = Duration::from_millis(2);
 
+/// How long the latest checkpoints took, apart from the time that their uploads were spread over.
+#[derive(Default)]
+pub struct SaveTimes {
+    /// The newest comes first. Each is the whole time, and the part of it after the members had got through their backlog.
+    times: VecDeque<[Duration; 2]>,
+    /// When the last one was ordered.
+    backlog_age: Duration,
+}
+
+impl SaveTimes {
+    const KEPT: usize = 8;
+
+    pub fn note(&mut self, took: Duration) {
+        self.times.truncate(Self::KEPT - 1);
+        self.times.push_front([took, took.saturating_sub(self.backlog_age)]);
+    }
+
+    pub fn last(&self) -> Duration {
+        self.times.front().map_or(Duration::ZERO, |[whole, _]| *whole)
+    }
+
+    /// The medians, which a worker that has just turned slow does not raise.
+    pub fn usual(&self) -> [Duration; 2] {
+        [0, 1].map(|part| {
+            let mut times = Vec::from_iter(self.times.iter().map(|times| times[part]));
+            times.sort_unstable();
+            times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        })
+    }
+}
+
 impl Steering {
+    /// For how long the members usually have nothing to compute, while a planned move waits for its last checkpoint.
+    pub fn idle_in_handover(&self) -> Duration {
+        // Other checkpoints take longer under load, since they compete with later epochs.
+        self.save_times.usual()[1].min(OPTIONAL_PAUSE_MAX)
+    }
+
     /// Whether the store keeps refusing the checkpoint that is being written.
     pub(super) fn is_save_refused(&self, ledger: &ReplicaLedger) -> bool {
         let is_stuck = |Known { vitals, .. }: &Known| {
@@ -97,6 +135,7 @@ impl Steering {
             self.relay_before(now, ledger, save);
             (self.saving, self.last_save) = (Some(save), now);
             self.replay_cost.reset();
+            self.save_times.backlog_age = admission.backlog_age(now);
             for worker in &ledger.members.workers {
                 self.roster.order_member(worker, Order::Save(save));
             }

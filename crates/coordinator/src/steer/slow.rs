@@ -2,7 +2,10 @@
 //!
 //! Every epoch waits for every member at every stage. So a worker that is mostly stopped, is hard to reach, or has a failing
 //! disk loses all its vnodes, and with them its place among the relays. So does one that computes at a crawl, since each
-//! member pays for each epoch. A worker that is merely slower than others stays, and the planner gives it a smaller share.
+//! member pays for each epoch, and one whose machine is starved by its host. A worker that is merely slower than others stays, and the planner gives it a smaller share.
+//!
+//! Putting a worker out and taking it back pauses its team twice. So no verdict on its speed comes before it has been slow for
+//! as long as those pauses take, and it is taken back only once its share of the work would have made up for the second.
 //!
 //! No sign depends on what a worker owns, so a hot vnode does not count against it, and it is seen to recover while it owns nothing.
 
@@ -40,6 +43,10 @@ const WELL_FOR: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 6;
 /// A worker has no links while it is out, so nothing tells whether a slow one has mended. It counts as so many spells.
 const BAD_LINK_SPELLS: u32 = 3;
+/// A machine that gets so many times less of the CPU time that it asks for than others do adds about 100 ms to each stage,
+/// whatever its workers own. That comes and goes within minutes, so they count as having had so many spells.
+const ROBBED: f32 = 2.2;
+const ROBBED_SPELLS: u32 = 6;
 /// A worker that is less busy than this holds nobody up by computing slowly.
 const BUSY: f32 = 0.4;
 /// Round trips count as this much longer than they are, so that only one that adds noticeably to an epoch stands out.
@@ -117,11 +124,11 @@ impl Verdict {
         self.long_knocks >= LONG_KNOCKS_MAX && (is_waiting || self.slow)
     }
 
-    fn note_distance(&mut self, now: Instant, is_distant: bool) -> Duration {
+    fn note_distance(&mut self, now: Instant, is_distant: bool, longest: Duration) -> Duration {
         let (total, noted) = self.distant.unwrap_or((Duration::ZERO, now));
         let elapsed = (now - noted).min(REVIEW_GAP_MAX);
         let total = if is_distant { total + elapsed } else { total.saturating_sub(elapsed) };
-        self.distant.insert((total.min(SLOW_FOR), now)).0
+        self.distant.insert((total.min(longest), now)).0
     }
 
     /// For how long it has mostly been slow, if it is slow now.
@@ -146,6 +153,7 @@ impl Verdict {
 pub struct PoolNorm {
     distance: f32,
     stretch: f32,
+    want: f32,
     disk_latency: Option<f32>,
 }
 
@@ -154,6 +162,7 @@ impl PoolNorm {
         Some(PoolNorm {
             distance: median(members.iter().map(|known| distance(known)).collect())?,
             stretch: median(members.iter().map(|known| stretch(known)).collect())?,
+            want: median(members.iter().map(|known| want(known)).collect())?,
             disk_latency: median(members.iter().filter_map(|known| disk_latency(known)).collect()),
         })
     }
@@ -184,6 +193,11 @@ impl Known {
 
 fn stretch(known: &Known) -> f32 {
     (1.0 - known.vitals.frozen).max(0.01).recip()
+}
+
+/// The CPU time that its machine asks for, over that which it gets.
+fn want(known: &Known) -> f32 {
+    (1.0 - known.vitals.stolen).max(0.01).recip()
 }
 
 fn disk_latency(known: &Known) -> Option<f32> {
@@ -241,6 +255,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
     }
     let usual_stretch =
         roster.pool_norm.map(|norm| norm.stretch).or(median(reporting().map(stretch).collect())).unwrap_or(1.0);
+    let usual_want = roster.pool_norm.map(|norm| norm.want).or(median(reporting().map(want).collect())).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
     let usual_distance = usual_in_team(usual_distance, roster.pool_norm.map(|norm| norm.distance));
     let usual_latency = median(reporting().filter_map(disk_latency).collect())
@@ -255,6 +270,8 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
     let is_waiting = backlog_age > KNOCK_AFTER && is_idle;
     let worst_linked = is_waiting.then(|| worst_linked(&reporting().collect::<Vec<_>>())).flatten();
     let timeout = roster.failure_timeout;
+    let pauses = (2 * roster.usual_pause).min(HARMLESSLY_SLOW_FOR);
+    let (sure_after, missed_after) = (SLOW_FOR.max(pauses), pauses / 2 * reporting().count() as u32);
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
         // It is stopped because of all that it has to do. With a quota like theirs, its successors would be stopped as well.
@@ -269,33 +286,37 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let disk = latencies.map_or(1.0, |(own, usual)| own / usual);
         let remoteness = unless_overworked(distance(known) / usual_distance);
         let stutter = unless_overworked(stretch(known) / usual_stretch);
-        let slowness = stutter.max(remoteness).max(disk);
+        let robbery = want(known) / usual_want;
+        let slowness = stutter.max(remoteness).max(disk).max(robbery);
         let is_throttled = known.vitals.stopped > 1.0 - SLOW.recip();
         let has_bad_disk = known.disk_problem().is_some();
         let is_outrun = has_punctual && unless_overworked(stretch(known)) > CRAWLING;
         let has_bad_link = worst_linked == Some(known.identity.incarnation);
         let (is_fast_enough, verdict) = (known.speed > SPEED_WELL, &mut known.verdict);
-        let is_unfit = verdict.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link;
-        let distant_for = verdict.note_distance(now, remoteness > SLOW);
-        let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
+        let is_unfit =
+            verdict.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link || robbery > ROBBED;
+        let distant_for = verdict.note_distance(now, remoteness > SLOW, sure_after);
+        let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { sure_after };
         let seems_slow = stutter.max(disk) > SLOW || is_outrun || crawls || seems_to_crawl;
         let seems_well = slowness < WELL && !is_outrun && is_fast_enough;
         let slow_for = verdict.judge_reports(now, seems_slow, seems_well);
-        let is_mostly_slow = slow_for >= SLOW_FOR && (any_backlog_age > HELD_UP || is_throttled && seems_slow)
+        let is_mostly_slow = slow_for >= sure_after && (any_backlog_age > HELD_UP || is_throttled && seems_slow)
             || slow_for >= HARMLESSLY_SLOW_FOR && seems_slow;
         let (contradicts, patience) = match verdict.slow {
-            true => (seems_well && !is_unfit, WELL_FOR * (1 << (verdict.spells - 1).min(DOUBLINGS_MAX))),
+            true => {
+                (seems_well && !is_unfit, missed_after.max(WELL_FOR * (1 << (verdict.spells - 1).min(DOUBLINGS_MAX))))
+            }
             false if is_distant || is_unfit || is_mostly_slow => (true, Duration::ZERO),
             false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && crawls => {
-                (true, CRAWLING_FOR)
+                (true, CRAWLING_FOR.max(pauses))
             }
-            false => (seems_slow, SLOW_FOR),
+            false => (seems_slow, sure_after),
         };
         if !contradicts {
             verdict.contradicted = None;
         } else if now - *verdict.contradicted.get_or_insert(now) >= patience {
-            let spells =
-                (verdict.spells + u32::from(!verdict.slow)).max(if has_bad_link { BAD_LINK_SPELLS } else { 0 });
+            let least = if robbery > WELL { ROBBED_SPELLS } else { u32::from(has_bad_link) * BAD_LINK_SPELLS };
+            let spells = (verdict.spells + u32::from(!verdict.slow)).max(least);
             *verdict = Verdict { slow: !verdict.slow, contradicted: None, spells, ..*verdict };
             tracing::info!(worker = %known.identity.name, slow = verdict.slow, slowness, "a worker's speed has changed");
         }
@@ -508,11 +529,54 @@ mod tests {
         assert!(roster.iter().map(|known| known.verdict.is_slow()).eq([true, false, false]));
     }
 
+    /// The seconds at which the first worker is put out or taken back, if it is all but frozen for so many.
+    fn verdicts(pause_ms: u64, frozen_seconds: u32) -> Vec<u32> {
+        let Bench { now: start, mut roster } = Bench::new();
+        roster.usual_pause = Duration::from_millis(pause_ms);
+        let changes = (0..300).step_by(3).filter(|tick| {
+            let (now, was_slow) = (start + TICK * *tick, roster.iter().any(|known| known.verdict.is_slow()));
+            for worker in 0..3 {
+                let frozen = if worker == 0 && (10..10 + 10 * frozen_seconds).contains(tick) { 0.85 } else { 0.0 };
+                let mut vitals = Vitals { frozen, ..Vitals::default() };
+                vitals.pace.effort = 1.0;
+                roster.heartbeat(now, &Peer::Accepted(worker), vitals);
+            }
+            measure_speeds(&mut roster);
+            review(now, &mut roster, STALLED, STALLED);
+            was_slow != roster.iter().any(|known| known.verdict.is_slow())
+        });
+        changes.map(|tick| tick / 10 - 1).collect()
+    }
+
+    #[test]
+    fn a_spell_that_is_shorter_than_the_pauses_for_it_puts_no_worker_out() {
+        assert_eq!(verdicts(100, 3).first(), Some(&1));
+        assert_eq!(verdicts(2000, 3), [0; 0]);
+        assert_eq!(verdicts(2000, 100), [4]);
+    }
+
+    #[test]
+    fn a_machine_that_its_host_starves_stays_out_through_a_lull_unless_most_are_starved() {
+        let slow_after = |bench: &mut Bench, stolen: [f32; 3]| {
+            let pace = Pace { effort: 1.0, ..Pace::default() };
+            bench.ever_slow(|worker, _| Vitals { pace, stolen: stolen[worker], ..Vitals::default() });
+            Vec::from_iter(bench.roster.iter().map(|known| known.verdict.is_slow()))
+        };
+        let bench = &mut Bench::new();
+        assert_eq!(slow_after(bench, [0.7, 0.7, 0.6]), [false; 3]);
+        assert_eq!(slow_after(bench, [0.7, 0.05, 0.0]), [true, false, false]);
+        assert_eq!(
+            [(); 3].map(|()| slow_after(bench, [0.0, 0.3, 0.0])[..2].to_vec()),
+            [[true, false], [true, false], [false; 2]]
+        );
+    }
+
     #[test]
     fn a_whole_team_whose_disks_are_far_slower_than_its_pools_is_relieved() {
         let ever_slow = |micros| {
             let mut bench = Bench::new();
-            bench.roster.pool_norm = Some(PoolNorm { distance: 0.04, stretch: 1.0, disk_latency: Some(400.0) });
+            bench.roster.pool_norm =
+                Some(PoolNorm { distance: 0.04, stretch: 1.0, want: 1.0, disk_latency: Some(400.0) });
             let usual = Vitals {
                 pace: Pace { busy: 0.5, effort: 1.0, ..Pace::default() },
                 disk_wait_share: 0.9,

@@ -119,6 +119,12 @@ fn reserve_places(places: &mut [(Name, Name)], members: &[Name], workers: &[Name
     }
 }
 
+/// By rank.
+fn places_of_members(members: &Members) -> Vec<Name> {
+    let names = Vec::from_iter(members.workers.iter().map(|worker| worker.name.clone()));
+    take_places(&members.places, &names).into_iter().take(names.len()).map(|(_, place)| place).collect()
+}
+
 impl Target {
     /// `departure` says why a worker that is still known is left out.
     pub fn new(
@@ -138,8 +144,7 @@ impl Target {
         for (candidate, (_, place)) in candidates.iter_mut().zip(&places) {
             candidate.name = place.clone();
         }
-        let old_places = Vec::from_iter(old_places.into_iter().take(names.len()).map(|(_, place)| place));
-        let owners = place(&old_places, &before.owners, &candidates).into();
+        let owners = place(&places_of_members(before), &before.owners, &candidates).into();
         let weights = candidates.iter().map(|candidate| candidate.weight).collect();
         let staying: BTreeSet<u64> = workers.iter().map(|worker| worker.incarnation).collect();
         let gone = before.workers.iter().filter(|worker| !staying.contains(&worker.incarnation));
@@ -152,6 +157,30 @@ impl Target {
         });
         let changes = gone.chain(new).collect();
         Target { workers, weights, places, owners, newly_stopped, changes }
+    }
+
+    /// Whether all that come or go only change teams.
+    pub fn only_transfers(&self) -> bool {
+        self.changes.iter().all(|(cause, _)| *cause == Cause::Team)
+    }
+
+    /// With no weight above what its worker's speed calls for. That saves the moves for skew which would follow this one, but
+    /// also moves vnodes between workers that stay, as no join or leave may.
+    pub fn by_speeds(self, before: &Members, roster: &Roster) -> Target {
+        let initial = Vec::from_iter(self.workers.iter().map(|worker| f64::from(initial_weight(worker))));
+        let vnode_weight = initial.iter().sum::<f64>() / VNODES as f64;
+        let mean = self.weights.iter().copied().map(f64::from).sum::<f64>() / initial.iter().sum::<f64>();
+        let share = |((worker, weight), initial): ((&Identity, &u32), &f64)| {
+            let speed = roster.process(worker).map_or(1.0, |known| known.speed);
+            ((f64::from(*weight) / mean).min(initial * speed), initial / vnode_weight)
+        };
+        let mut shares = Vec::from_iter(self.workers.iter().zip(&self.weights).zip(&initial).map(share));
+        limit_shares(&mut shares);
+        let weights = Vec::from_iter(shares.iter().map(|(weight, _)| weight.max(vnode_weight).round() as u32));
+        let candidate = |((_, place), &weight): (&(Name, Name), _)| Candidate { name: place.clone(), weight };
+        let candidates = Vec::from_iter(self.places.iter().zip(&weights).map(candidate));
+        let owners = place(&places_of_members(before), &before.owners, &candidates).into();
+        Target { weights, owners, ..self }
     }
 
     /// The same members, with their load evened out. Their weights follow their numbers of vnodes.

@@ -114,6 +114,8 @@ pub struct Stall {
     pub hopeless: Option<Epoch>,
     /// As [`Steering::stands_still`](super::Steering::stands_still).
     pub is_endless: bool,
+    /// The other twin is getting on, so nobody waits for this one.
+    pub is_hidden: bool,
 }
 
 impl Stall {
@@ -353,7 +355,10 @@ impl Warden {
             let deferred = members.stopped.iter().filter(|stop| members.stopped_since.spares(stop.view, epoch));
             stops.views.extend(deferred.cloned());
         }
-        if stall.length > STUCK_AFTER && has_problem(roster, ledger.members) {
+        // A stop would close a twin, so while one hides the stall there is time to find out whether a machine misreads.
+        if stall.length > if stall.is_hidden { PROBLEM_PATIENCE } else { STUCK_AFTER }
+            && has_problem(roster, ledger.members)
+        {
             stops.add(&Culprit::Views(reading_replan(ledger).into_iter().collect()), UNREADABLE);
         }
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);

@@ -34,6 +34,10 @@ const MERGE_BELOW: f64 = 0.25;
 const DISPLACING_FACTOR: f64 = 2.0;
 /// A split must have been due for this long, so that a run of DDL or of joins ends first.
 const SPLIT_PATIENCE: Duration = Duration::from_secs(1);
+/// A pool that is at work and has teams already gets another only if that has been due for this long.
+const BUSY_SPLIT_PATIENCE: Duration = Duration::from_secs(30);
+/// A load that has only just begun shows in this lag, before it does in any strain.
+const BUSY_LAG_MS: u64 = 500;
 /// The teams' measured loads say something once one has this strain. Above the second, a split waits for no joiner to settle.
 const STRAIN_TO_MEASURE: f32 = 0.3;
 const STRAIN_TO_HURRY: f32 = 0.75;
@@ -318,9 +322,18 @@ impl<'a> Pool<'a> {
         Some(Pool { size: self.settled_size, ..self.clone() })
             .filter(|settled| settled.size >= self.from_workers)
             .and_then(|settled| settled.split(&groups))
-            .zip(Some(SPLIT_PATIENCE))
+            .zip(self.split_patience())
             .or_else(|| self.merge(self.needless_teams(&groups)).zip(Some(MERGE_PATIENCE)))
             .or_else(|| self.unburden().zip(Some(UNBURDEN_PATIENCE)))
+    }
+
+    /// Under load a split takes workers from every team, and helps only by narrowing the first. So that must be the heaviest.
+    fn split_patience(&self) -> Option<Duration> {
+        let is_busy = self.statuses().any(|team| team.strain >= STRAIN_TO_MEASURE || team.lag_ms >= BUSY_LAG_MS);
+        match is_busy && self.teams().next().is_some() {
+            true => self.statuses().all(|team| team.load <= self.first.load).then_some(BUSY_SPLIT_PATIENCE),
+            false => Some(SPLIT_PATIENCE),
+        }
     }
 
     fn is_ready_for(&self, step: &Step) -> bool {

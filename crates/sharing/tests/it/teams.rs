@@ -25,12 +25,15 @@ struct Pool {
     organizer: Organizer,
     now: Timestamp,
     stops: Vec<(TeamId, ViewId)>,
+    /// Those of the first team and of each other.
+    loads: [f32; 2],
 }
 
 impl Pool {
     fn new() -> Pool {
         let organizer = Organizer::new(TEAMS_FROM_WORKERS);
-        let mut pool = Pool { catalog: Catalog::default(), organizer, now: Timestamp(0), stops: Vec::new() };
+        let mut pool =
+            Pool { catalog: Catalog::default(), organizer, now: Timestamp(0), stops: Vec::new(), loads: [0.0; 2] };
         pool.define(SCHEMA);
         pool
     }
@@ -85,6 +88,8 @@ impl Pool {
                 name: name.clone(),
                 state: ClusterState::Healthy,
                 view_stops: stops.collect(),
+                load: self.loads[usize::from(!name.is_first())],
+                strain: self.loads[0],
                 ..Default::default()
             }
         };
@@ -200,6 +205,19 @@ fn a_view_that_has_moved_is_not_stopped_in_a_catalog_older_than_the_status() {
     assert_eq!(stopped(Failure::dropped(pool.view("of_pings"))), 0);
     assert_eq!(stopped(Failure::out_of_memory(pool.view("of_pings"))), 1);
     assert_eq!(stopped(Failure::dropped(pool.view("of_shops"))), 0, "it may have moved in two later catalogs");
+}
+
+#[test]
+fn a_pool_under_load_gets_another_team_only_if_its_first_is_the_heaviest_for_a_while() {
+    let seconds_until_split = |loads| {
+        let mut pool = Pool::divided();
+        let teams = pool.catalog.pools.teams.by_id.len();
+        let view = |n| format!("CREATE MATERIALIZED VIEW late_{n} AS SELECT sum(n + {n}) FROM late;");
+        pool.define(&format!("CREATE TABLE late (n INT); {}", (0..12).map(view).collect::<String>()));
+        pool.loads = loads;
+        (1..200).find(|_| pool.run(40, 1).is_some() && pool.catalog.pools.teams.by_id.len() > teams)
+    };
+    assert_eq!([[0.0, 0.0], [9.0, 1.0], [9.0, 9.1]].map(seconds_until_split), [Some(2), Some(31), None]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Costs;
 use super::workload::{
     BARRIERS_MICROS, BURST_SHARE, Duties, EVENT_BYTES, HOT_SHARE, HOT_VNODES, LOAD_MICROS_PER_BYTE, READING_SHARE,
-    SAVE_MICROS_PER_BYTE, STAGES, least_burst_micros,
+    SAVE_MICROS_PER_BYTE, STAGES, least_burst_micros, widening,
 };
 use crate::model::{decode, encode};
 
@@ -96,12 +96,13 @@ impl CostEngine {
             [self.duties.fixed_micros, BARRIERS_MICROS].map(|it| it / (STAGES + 1) as f64);
         let mut costs = [Effort { cpu_micros, serial_micros }; STAGES + 1];
         let (duties, mut even) = (self.duties.clone(), 0.0);
+        let widening = if self.costs.setup.threads > 1 { widening(self.layout.members) } else { 1.0 };
         for (id, rows) in &work.table_rows {
             let Some(&(table, share)) = duties.tables.get(id) else { continue };
             let row_micros = share * self.costs.row_micros(table);
             let read: u32 = work.all_inputs().filter(|input| input.table == *id).map(|input| input.slice.rows).sum();
             costs[0].cpu_micros += READING_SHARE * row_micros * f64::from(read);
-            even += (1.0 - READING_SHARE - BURST_SHARE) * row_micros * *rows as f64 / VNODES as f64;
+            even += (widening - READING_SHARE - BURST_SHARE) * row_micros * *rows as f64 / VNODES as f64;
             self.add_bursts(&mut costs, (table as u64, step), BURST_SHARE * row_micros * *rows as f64);
             *self.unsaved.entry(step).or_default() += share * EVENT_BYTES * *rows as f64 / VNODES as f64;
         }

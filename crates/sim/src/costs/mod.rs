@@ -20,6 +20,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::DEFAULT_POOL;
 use freshet_protocol::status::ClusterState;
+use futures::FutureExt;
 use futures::future::{OptionFuture, join, join_all, join3};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -57,6 +58,8 @@ pub struct Setup {
     pub has_faults: bool,
     /// After ten seconds, a sixth of the workers run at half their speed for good, and one more at a fifth.
     pub has_slow_workers: bool,
+    /// The host of every tenth machine withholds most of its time.
+    pub has_robbed_machines: bool,
     /// Every second machine is in another pool, which has the views over one table.
     pub has_side_pool: bool,
 }
@@ -73,6 +76,7 @@ impl Setup {
         is_steady: false,
         has_faults: false,
         has_slow_workers: false,
+        has_robbed_machines: false,
         has_side_pool: false,
     };
 
@@ -118,7 +122,9 @@ fn under_load<T>(
         let start = |uplink| freshet_delivery::start(uplink, MESSAGES_A_SECOND, Budget::new(GATEWAY_MEMORY_BYTES));
         let (deliveries, feeds): (Vec<_>, Vec<_>) = world.uplinks().into_iter().map(start).unzip();
         let statements = workload::statements(setup.pools()[setup.pools().len() - 1]);
-        let gateways = join(join_all(feeds), organize(world, &statements, catalog, dice.fork()));
+        let organizing = organize(world, &statements, catalog, dice.fork());
+        // The views come to a cluster that has already started.
+        let gateways = join(join_all(feeds), sleep(SETTLED_FOR).then(|()| organizing));
         let drifting = processor::drift(&costs, if setup.is_steady { 0 } else { world.machines().len() }, dice.fork());
         let traffic = Traffic::new(world, &costs, catalog);
         let life = async {

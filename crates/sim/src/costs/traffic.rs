@@ -23,8 +23,8 @@ use crate::world::{Dice, World};
 /// Each table gets a batch this often.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 const SLICE_ROWS_MAX: u32 = 4096;
-/// Each has one batch in flight. The other batches wait, and that counts as their lag.
-const PRODUCERS: usize = 64;
+/// Each has one batch in flight, so together they have about two seconds of input. The other batches wait, and that counts as their lag.
+const PRODUCERS: usize = 320;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// This often, each table's rate changes by up to this share. It stays within a factor of two of its usual share of the whole.

@@ -35,6 +35,11 @@ const ALL_VIEWS_MICROS: f64 = 20_000.0;
 pub const SAVE_MICROS_PER_BYTE: f64 = 0.022;
 pub const LOAD_MICROS_PER_BYTE: f64 = 0.012;
 
+/// How many times as much a row costs in a team of so many large workers as in one of five. Journal 5500 has the runs.
+pub fn widening(members: usize) -> f64 {
+    (members as f64 / 5.0).powf(0.35).max(1.0)
+}
+
 /// `fullness` is the share that a table has of the state that it will have at most.
 pub fn least_burst_micros(fullness: f64) -> f64 {
     let [empty, full] = BURST_MICROS_MIN;

@@ -39,10 +39,12 @@ fn workers_at_half_speed_keep_a_smaller_share_and_results_stay_fresh() {
     let (events_per_second, lasts) = (150_000.0, Duration::from_secs(120));
     let setup = Setup { is_steady: true, has_slow_workers: true, events_per_second, lasts, ..SMALL };
     for Report { minutes, workers, .. } in reports(0..2, setup) {
-        assert!(minutes[1].lag_p99 < Duration::from_secs(2), "{minutes:?}");
+        assert!(minutes[1].lag_p99 < Duration::from_secs(1), "{minutes:?}");
         let halved = Vec::from_iter(workers.iter().filter(|worker| (0.4..0.65).contains(&worker.speed)));
         assert!(halved.len() == 4 && halved.iter().all(|worker| worker.state == WorkerState::Active), "{workers:?}");
-        assert!(halved.iter().map(|worker| worker.weight).sum::<f64>() < 4.0 * 0.85, "{halved:?}");
+        // One in a team with time to spare holds nobody up.
+        assert!(halved.iter().all(|worker| worker.weight < 0.9 || worker.busy < 0.6), "{halved:?}");
+        assert!(halved.iter().any(|worker| worker.weight < 0.8), "{halved:?}");
     }
 }
 
@@ -62,6 +64,15 @@ fn large_workers_serve_several_teams() {
     for Report { whole, workers, .. } in reports(0..2, large) {
         assert!(whole.events_per_second > 0.9 * large.events_per_second, "{whole:?}");
         assert!(2 * workers.iter().filter(|worker| worker.teams.len() > 1).count() > workers.len(), "{workers:?}");
+    }
+}
+
+#[test]
+fn workers_of_robbed_machines_are_put_out_once() {
+    let robbed = Setup { cores: 144, threads: 6, events_per_second: 400_000.0, has_robbed_machines: true, ..SMALL };
+    for Report { whole, workers, .. } in reports(0..1, robbed) {
+        assert!(whole.events_per_second > 0.95 * robbed.events_per_second, "{whole:?}");
+        assert_eq!(workers.iter().filter(|worker| worker.state == WorkerState::Slow).count(), 2, "{workers:?}");
     }
 }
 
