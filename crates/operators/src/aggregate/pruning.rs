@@ -4,7 +4,7 @@
 //! be among the first. So each thread *shows* only those of its groups that are ordered before a [`Bound`], and keeps at
 //! least as many shown as the top-N wants. The rest cost nothing, since the aggregate has them anyway.
 //!
-//! - When too many are shown, the bound is tightened. That reads only the shown groups, whose keys are listed.
+//! - When too many would be shown, the bound is tightened first. That reads only the shown groups, whose keys are listed.
 //! - When too few are, all groups are read for a looser bound, and the margin is doubled so that this stays rare.
 //! - A vnode's rows were shown by the bounds that are stored in that vnode. After vnodes have moved, a thread adopts the
 //!   tightest of their bounds.
@@ -150,21 +150,50 @@ impl<'a> Pruning<'a> {
 
     /// Passes on those of these changes that are shown.
     pub fn admit(&mut self, changes: &Results, groups: &Map, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        self.rankings.iter().for_each(|ranking| ranking.check(changes, out));
+        let shown = self.shown_rows(changes);
+        let outputs = || self.rankings.iter().zip(&self.cache.outputs).zip(&shown);
+        let exceeds = |thirds, ((ranking, output), rows): ((&Ranking, &Output), &Vec<u32>)| {
+            output.exceeds(thirds, ranking, rows.iter().map(|row| changes.count(*row as usize)).sum())
+        };
+        if !outputs().any(|output| exceeds(2, output)) {
+            return self.pass_on(changes, shown, |_| true, out);
+        }
+        // Each pass reads the groups of all outputs, so those that would soon be due go with it.
+        let is_due = Vec::from_iter(outputs().map(|output| exceeds(1, output)));
+        // The bounds move while no output shows the changed groups. In a ranking by the latest time, most would enter only to leave.
+        self.pass_on(changes, shown, |count| count < 0, out)?;
+        let entering = Vec::from_iter((0..changes.len() as u32).filter(|row| changes.count(*row as usize) > 0));
+        let entering = changes.select(&entering);
+        self.revise(groups, Scope::Shown, &is_due, Some(&entering), out)?;
+        self.pass_on(&entering, self.shown_rows(&entering), |_| true, out)?;
+        let revised = self.cache.outputs.iter_mut().zip(is_due).filter(|(_, is_due)| *is_due);
+        revised.for_each(|(output, _)| output.shown_at_first = output.shown);
+        Ok(())
+    }
+
+    /// For each output, the rows that its bound shows.
+    fn shown_rows(&self, rows: &Results) -> Vec<Vec<u32>> {
+        self.rankings.iter().zip(self.bounds()).map(|(ranking, bound)| ranking.shown(rows, bound)).collect()
+    }
+
+    /// Emits each output's `shown` rows, as far as their counts are wanted.
+    fn pass_on(
+        &mut self,
+        changes: &Results,
+        shown: Vec<Vec<u32>>,
+        is_wanted: impl Fn(i64) -> bool,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
         let mut gains = vec![0; changes.len()];
-        for (ranking, output) in self.rankings.iter().zip(&mut self.cache.outputs) {
-            ranking.check(changes, out);
-            let rows = ranking.shown(changes, &output.bound);
+        for ((ranking, output), mut rows) in self.rankings.iter().zip(&mut self.cache.outputs).zip(shown) {
+            rows.retain(|row| is_wanted(changes.count(*row as usize)));
             let counts: Vec<i64> = rows.iter().map(|row| changes.count(*row as usize)).collect();
             output.shown += counts.iter().sum::<i64>();
             rows.iter().zip(&counts).for_each(|(row, count)| gains[*row as usize] += count);
             ranking.emit(changes, &rows, counts, out)?;
         }
         self.list_shown(changes, &gains);
-        let has_grown = |(ranking, output): (&Ranking, &Output)| output.exceeds(2, ranking);
-        if self.rankings.iter().zip(&self.cache.outputs).any(has_grown) {
-            // Each pass reads the groups of all outputs, so those that would soon be due go with it.
-            self.revise(groups, Scope::Shown, |ranking, output| output.exceeds(1, ranking), out)?;
-        }
         Ok(())
     }
 
@@ -186,21 +215,26 @@ impl<'a> Pruning<'a> {
         if !self.rankings.iter().zip(&self.cache.outputs).any(|(ranking, output)| shows_under(output, ranking.wanted)) {
             return Ok(());
         }
-        let is_low =
-            |ranking: &Ranking, output: &Output| shows_under(output, ranking.wanted.midpoint(output.target(ranking)));
-        self.revise(groups, Scope::All, is_low, out)
+        let is_low = |(ranking, output): (&Ranking, &Output)| {
+            shows_under(output, ranking.wanted.midpoint(output.target(ranking)))
+        };
+        let is_low = Vec::from_iter(self.rankings.iter().zip(&self.cache.outputs).map(is_low));
+        self.revise(groups, Scope::All, &is_low, None, out)
     }
 
     /// Gives the outputs that are due new bounds: tighter ones from the shown groups, or looser ones from all.
+    ///
+    /// The `entering` rows count for the bounds too. No output shows their groups yet, and the caller is to pass them on.
     fn revise(
         &mut self,
         groups: &Map,
         scope: Scope,
-        is_due: impl Fn(&Ranking, &Output) -> bool,
+        is_due: &[bool],
+        entering: Option<&Results>,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
         let (rankings, vnodes) = (self.rankings, Vec::from_iter(self.cache.vnodes.iter().copied()));
-        let due = self.cache.outputs.iter().enumerate().filter(|(index, output)| is_due(&rankings[*index], output));
+        let due = self.cache.outputs.iter().enumerate().filter(|(index, _)| is_due[*index]);
         let least = vnodes.iter().map(|vnode| groups.size(*vnode)).sum::<u64>() / BYTES_PER_SHOWN_ROW;
         let search = |(index, output): (usize, &Output)| {
             let target = output.target(&rankings[index]).max(least as usize);
@@ -211,6 +245,9 @@ impl<'a> Pruning<'a> {
             (index, Search { bound, best: Vec::new() })
         };
         let (mut searches, mut groups_read) = (due.map(search).collect::<Vec<_>>(), 0);
+        if let Some(rows) = entering {
+            searches.iter_mut().for_each(|(index, search)| search.offer(&rankings[*index], rows));
+        }
         self.scan(groups, &vnodes, scope, |_, rows| {
             freshet_limits::note_stored_rows(rows.len());
             groups_read += rows.len();
@@ -331,9 +368,9 @@ impl Output {
         self.bound.target.max(ranking.least_target())
     }
 
-    /// Whether the number of shown rows has grown by more than `thirds` thirds since the bound was set.
-    fn exceeds(&self, thirds: i64, ranking: &Ranking) -> bool {
-        3 * self.shown > (3 + thirds) * self.shown_at_first.max(self.target(ranking) as i64)
+    /// Whether the number of shown rows, with this gain, has grown by more than `thirds` thirds since the bound was set.
+    fn exceeds(&self, thirds: i64, ranking: &Ranking, gain: i64) -> bool {
+        3 * (self.shown + gain) > (3 + thirds) * self.shown_at_first.max(self.target(ranking) as i64)
     }
 }
 
