@@ -74,6 +74,41 @@ fn solving_for_the_time_changes_no_answer() {
 }
 
 #[test]
+fn a_window_and_its_halves_may_read_the_time_from_one_row() {
+    for time in ["SELECT now() AS t", "SELECT max(at) AS t FROM f WHERE id % 2 = 0"] {
+        let mut local = Local::new(2, 0);
+        let query = |more| {
+            format!(
+                "SELECT count(*) FILTER (WHERE ends > t - INTERVAL '30 minutes') AS later, count(*) AS every,
+                     count(*) FILTER (WHERE ends <= t - INTERVAL '30 minutes') AS earlier {more}
+                 FROM f, ({time}) clock WHERE at > t - INTERVAL '1 hour'"
+            )
+        };
+        // The second view computes with the time, so it is joined to every row.
+        local.define(&format!(
+            "CREATE TABLE f (id INT PRIMARY KEY, at TIMESTAMPTZ, ends TIMESTAMPTZ); CREATE MATERIALIZED VIEW marked AS {};
+             CREATE MATERIALIZED VIEW plain AS {}",
+            query(""),
+            query(", count(t - at) AS spans")
+        ));
+        for round in 0..8 {
+            let now = local.time().0;
+            let row = |id: i64| {
+                let at = now - (id * 37 % 90) * MINUTE;
+                let ends = if id % 7 == 0 { Value::Null } else { Value::Int(at + id % 20 * MINUTE) };
+                vec![Value::Int(id), Value::Int(at), ends]
+            };
+            local.write(local.table("f"), Operation::Insert, &Vec::from_iter((30 * round..30 * round + 50).map(row)));
+            local.pass_time(Duration::from_secs(17 * 60));
+            local.settle();
+            let expected = local.select("plain").unwrap()[0][..3].to_vec();
+            assert!(expected[0] > 0 && expected[2] > 0 && expected[0] + expected[2] < expected[1], "{expected:?}");
+            assert_eq!(local.select("marked"), Ok(vec![expected]), "{time}");
+        }
+    }
+}
+
+#[test]
 fn a_span_that_reaches_past_the_last_time_is_no_error() {
     let mut local = Local::new(1, 0);
     local.define(

@@ -12,14 +12,24 @@ use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
 use freshet_scalar::{can_fail, is_tame};
 
 use super::differences::separate;
+use super::predicates::opposite;
 use crate::Result;
 use crate::rel::exprs::{
-    args, as_across, boolean, compare, fails, if_else, integer, intern, is_not_null, is_null, is_over, null, or_null,
-    reads_any, replace,
+    args, as_across, boolean, compare, fails, if_else, integer, intern, is_not_null, is_null, is_over, not, null,
+    or_null, reads_any, replace,
 };
 use crate::rel::{Context, Ids, Rel, Var, is_null_with, never_null};
 
 pub fn settle_moving_values(context: &Context, mut rel: Rel) -> Result<Rel> {
+    let mut filtering = Vec::new();
+    find_values(&rel, &filtering_row, &mut filtering);
+    for value in &filtering {
+        let mut attempt = context.copy(&rel)?;
+        filter_before_adding(context, &mut attempt, value)?;
+        if mark_comparisons(context, &mut attempt, value)? {
+            rel = attempt;
+        }
+    }
     for value in &moving_values(&rel) {
         let mut attempt = context.copy(&rel)?;
         if mark_comparisons(context, &mut attempt, value)? {
@@ -64,7 +74,7 @@ pub fn part_terms(context: &Context, rel: Rel) -> Rel {
             [only] if kind == JoinKind::Semi && *only != kept => parted.entry(only.clone()).or_default().push(conjunct),
             _ => on.push(replace(&conjunct, &mut |part| {
                 let comparison = as_comparison(part, &steady, &moving).filter(|it| term(it) != kept)?;
-                Some(Mark::of(context, comparison, &present, &mut marks).outcome())
+                Some(Mark::outcome_of(context, comparison, &present, &mut marks))
             })),
         }
     }
@@ -103,22 +113,44 @@ fn added_row(rel: &Rel) -> Option<&Rel> {
     rel.inputs.get(1).filter(|right| rel.is_product() && right.has_exactly_one_row() && moves(right))
 }
 
+/// As [`added_row`], if the join also has a condition, as where a window is written with the time that its aggregates compare.
+fn filtering_row(rel: &Rel) -> Option<&Rel> {
+    let filters = rel.join_kind() == Some(JoinKind::Inner) && !rel.is_product();
+    rel.inputs.get(1).filter(|right| filters && right.has_exactly_one_row() && moves(right))
+}
+
+/// Leaves the conditions of the joins that add this value to semi joins before them.
+fn filter_before_adding(context: &Context, rel: &mut Rel, value: &Rel) -> Result<()> {
+    rel.inputs.iter_mut().try_for_each(|input| filter_before_adding(context, input, value))?;
+    if filtering_row(rel) == Some(value) {
+        let (mut bound, new_id) = (context.copy(value)?, context.renumbering(&value.ids()));
+        bound.settle_ties(context);
+        bound.rename(&new_id);
+        rel.update(|join| {
+            let (rows, value, on) = join.into_sides();
+            let on = on.iter().map(|conjunct| conjunct.remap(&new_id)).collect();
+            rows.join(JoinKind::Semi, bound, on).join(JoinKind::Inner, value, Vec::new())
+        });
+    }
+    Ok(())
+}
+
 fn moves(rel: &Rel) -> bool {
     rel.inputs.iter().any(moves) || rel.inputs.is_empty() && !matches!(rel.op, Op::Values(_))
 }
 
 pub fn moving_values(rel: &Rel) -> Vec<Rel> {
     let mut values = Vec::new();
-    find_values(rel, &mut values);
+    find_values(rel, &added_row, &mut values);
     values
 }
 
-fn find_values(rel: &Rel, values: &mut Vec<Rel>) {
-    if let Some(value) = added_row(rel).filter(|_| !rel.inputs[0].has_exactly_one_row()) {
+fn find_values(rel: &Rel, row_of: &impl Fn(&Rel) -> Option<&Rel>, values: &mut Vec<Rel>) {
+    if let Some(value) = row_of(rel).filter(|_| !rel.inputs[0].has_exactly_one_row()) {
         intern(values, value.clone());
     }
     for input in &rel.inputs {
-        find_values(input, values);
+        find_values(input, row_of, values);
     }
 }
 
@@ -159,7 +191,7 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
             if can_overflow(&args(&comparison)[1]) && is_guarded(part, &whole, false) {
                 return None;
             }
-            Some(Mark::of(context, comparison, &present, &mut marks).outcome())
+            Some(Mark::outcome_of(context, comparison, &present, &mut marks))
         });
     }
     for mark in marks {
@@ -203,14 +235,20 @@ struct Mark {
 }
 
 impl Mark {
-    /// The comparison's mark among these, to which it is added if it is new. The `present` columns are never NULL.
-    fn of<'a>(context: &Context, comparison: Expr, present: &Ids, marks: &'a mut Vec<Mark>) -> &'a Mark {
+    /// The comparison, as read from its own or its opposite's mark among these. A new one is added. The `present` columns are never NULL.
+    fn outcome_of(context: &Context, comparison: Expr, present: &Ids, marks: &mut Vec<Mark>) -> Expr {
+        if let ExprKind::Call(Function::Compare(own), sides) = &comparison.kind {
+            let opposite = compare(sides[0].clone(), opposite(*own), sides[1].clone());
+            if let Some(mark) = marks.iter().find(|mark| mark.comparison == opposite) {
+                return not(mark.outcome());
+            }
+        }
         let position = marks.iter().position(|mark| mark.comparison == comparison).unwrap_or_else(|| {
             let is_bound_present = never_null(&args(&comparison)[1], present);
             marks.push(Mark { var: context.var(Type::Int4), comparison, is_bound_present });
             marks.len() - 1
         });
-        &marks[position]
+        marks[position].outcome()
     }
 
     fn outcome(&self) -> Expr {

@@ -36,6 +36,7 @@ EXPLAIN SELECT who FROM events WHERE coalesce(at, now()) > now() - INTERVAL '1' 
 EXPLAIN SELECT who FROM shifts WHERE now() BETWEEN starts AND ends;
 EXPLAIN SELECT who FROM shifts WHERE starts > now() OR ends < now();
 EXPLAIN SELECT at > now() - INTERVAL '1' HOUR, count(*) FROM events GROUP BY 1;
+EXPLAIN SELECT count(*) FILTER (WHERE at > t - INTERVAL '1' HOUR), count(*) FILTER (WHERE at <= t - INTERVAL '1' HOUR) FROM events, (SELECT now() AS t) clock WHERE at > t - INTERVAL '2' HOUR;
 EXPLAIN SELECT email, n FROM users JOIN (SELECT who, count(*) AS n FROM events GROUP BY who) e ON who = id WHERE id = 7;
 EXPLAIN SELECT window_start, who, count(*) FROM HOP(events, at, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY 1, 2;
 EXPLAIN SELECT v.* FROM users, LATERAL (VALUES ('email', email), ('phone', phone)) v (kind, contact);
