@@ -58,6 +58,8 @@ pub struct Lanes {
 impl Lanes {
     /// Each lane passes its own first rows on to the one top-N.
     pub const SHORTLIST: Self = Self { usual: 16, max: 64 };
+    /// Those of an `ntile` without partitions. All of a pool's threads are told of its changes, so a small pool has none.
+    pub const RANGES: Self = Self { usual: 32, max: 256 };
     /// Each change of the other side, such as a tick of a clock, has to probe all lanes.
     pub const KEYLESS_JOIN: Self = Self { usual: 256, max: 1024 };
     /// Those of a kernel's facts that may be retracted. A worker's share of the lanes is its share of the kernel's work.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Lanes, NodeId, Op, Placement, Task, Width};
+use freshet_plan::{Lanes, NodeId, Op, Placement, Task, Type, Width, Window, WindowCall};
 
 use crate::circuit::Circuit;
 
@@ -26,6 +26,7 @@ pub fn place(circuit: &Circuit, first: NodeId, width: Width, placements: &mut BT
             task if has_keys(task) => Some(Placement::of_join(joins, width, id.0)),
             Task::Op(Op::Join(_)) => Lanes::KEYLESS_JOIN.place(width, id.0),
             Task::Shortlist(_) => Lanes::SHORTLIST.place(width, id.0),
+            Task::Op(Op::Window(window)) if has_ranges(window) => Lanes::RANGES.place(width, id.0),
             Task::Facts(_) => Lanes::FACTS.place(width, id.0),
             _ => None,
         };
@@ -33,4 +34,13 @@ pub fn place(circuit: &Circuit, first: NodeId, width: Width, placements: &mut BT
             placements.entry(id).or_insert(placement);
         }
     }
+}
+
+/// Whether it is an `ntile` that can spread its rows by ranges of a number.
+fn has_ranges(window: &Window) -> bool {
+    use Type::{Float4, Float8, Int2, Int4, Int8, Numeric};
+    let first_key = window.order.first().map(|key| key.expr.ty);
+    window.partition.is_empty()
+        && matches!(window.calls[..], [WindowCall::Ntile(_)])
+        && matches!(first_key, Some(Int2 | Int4 | Int8 | Numeric { .. } | Float4 | Float8))
 }

@@ -39,10 +39,17 @@ fn define_all(local: &mut Local) {
 
 #[test]
 fn every_operator_gives_the_same_rows_in_tiny_steps_through_faults() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let stepping = if seed % 2 == 0 { Local::new(3, seed) } else { Local::spilling(3, seed) };
         let (mut both, mut rng) = ([Local::new(1, 0), stepping.in_tiny_steps()], SmallRng::seed_from_u64(seed));
         let mut checkpoints = 0;
+        let plan_for_large_pool = |catalog: &mut freshet_plan::Catalog| {
+            catalog.pools.teams.pool_workers.insert(freshet_protocol::DEFAULT_POOL.into(), 300);
+            Ok::<_, ()>(())
+        };
+        if seed >= 4 {
+            both[1].alter(plan_for_large_pool).unwrap();
+        }
         both.iter_mut().for_each(define_all);
         for epoch in 0..8 {
             let facts = Vec::from_iter((0..60).map(|_| [0..200, 0..3, 0..100].map(|range| rng.random_range(range))));

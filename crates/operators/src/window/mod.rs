@@ -7,6 +7,7 @@
 //! If the order has a watermark, a partition lets go of the rows far enough behind it.
 
 mod call;
+mod ranges;
 mod reach;
 mod row;
 mod sessions;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_operators::{
     Built, Context, Emit, Errors, Input, Operator, Outbox, OverBudget, Payloads, Records, Watermarks,
 };
-use freshet_plan::{Node, NodeId, Task, Type, Value};
+use freshet_plan::{Node, NodeId, Placement, Task, Type, Value};
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::{Epoch, Rank, Timestamp, Vnode};
 use freshet_rows::Batch;
@@ -70,6 +70,7 @@ struct Worker {
 pub struct Cluster {
     node: Node,
     inputs: Vec<Input>,
+    placement: Placement,
     owners: Vec<Rank>,
     workers: Vec<Worker>,
     finished: u64,
@@ -85,6 +86,7 @@ impl Cluster {
         let mut cluster = Self {
             node: Node { task, inputs: Vec::new(), outputs: vec![outputs], reason: None },
             inputs: inputs.to_vec(),
+            placement: Placement::on_all_vnodes(NODE.0),
             owners: Vec::new(),
             workers: Vec::new(),
             finished: 0,
@@ -95,6 +97,13 @@ impl Cluster {
         };
         cluster.resize(workers);
         cluster
+    }
+
+    /// It must not have run yet.
+    pub fn placed_as(mut self, placement: Placement) -> Self {
+        self.placement = placement;
+        self.resize(self.workers.len());
+        self
     }
 
     /// Saves everything, and starts a new generation on fresh workers.
@@ -112,6 +121,7 @@ impl Cluster {
                 state.load(*vnode, true, std::slice::from_ref(section)).unwrap();
             }
             let Built::Stateful(mut operator) = freshet_operators::build(&self.node, &self.inputs) else { panic!() };
+            operator.place(self.placement);
             operator.start(state.tables(NODE, epoch));
             Worker { state, operator, sent: VecDeque::new() }
         };
@@ -134,7 +144,7 @@ impl Cluster {
     fn send(&mut self, rank: usize, step: &Step) {
         let members = self.workers.len();
         let (worker, mut payloads, mut errors) = (&mut self.workers[rank], Payloads::new(members, 0), Bag::default());
-        let mut outbox = Outbox::new(NODE, &self.owners, None, &mut payloads, &mut errors);
+        let mut outbox = Outbox::new(NODE, &self.owners, None, &mut payloads, &mut errors).placed_as(self.placement);
         for (input, changes) in step.changes.iter().enumerate() {
             let mut share: Vec<_> = changes.iter().skip(rank).step_by(members).cloned().collect();
             share.shuffle(&mut self.rng);

@@ -1,6 +1,7 @@
 use freshet_operators::Watermarks;
 use freshet_plan::{
-    AggregateCall, AggregateFunction, Bound, Expr, Frame, Op, SortKey, Task, Type, Value, Window, WindowCall,
+    AggregateCall, AggregateFunction, Bound, Expr, Frame, Lanes, Op, SortKey, Task, Type, Value, Width, Window,
+    WindowCall,
 };
 use rand::prelude::*;
 
@@ -31,7 +32,12 @@ fn value(window: &Window, call: &WindowCall, rows: &[Row], orders: &[Vec<i64>], 
     match call {
         WindowCall::RowNumber => Value::Int(at as i64 + 1),
         WindowCall::Rank => Value::Int(before.len() as i64 + 1),
-        WindowCall::Ntile(_) | WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. } => {
+        WindowCall::Ntile(tiles) => {
+            let size = |tile| rows.len() / *tiles as usize + usize::from(tile < rows.len() % *tiles as usize);
+            let mut tiles = (0..*tiles as usize).flat_map(|tile| std::iter::repeat_n(tile, size(tile)));
+            Value::Int(tiles.nth(at).unwrap() as i64 + 1)
+        }
+        WindowCall::SessionFirst { .. } | WindowCall::SessionLast { .. } => {
             unreachable!("it is compared with PostgreSQL instead")
         }
         WindowCall::DenseRank => {
@@ -117,6 +123,37 @@ fn every_epoch_equals_a_recomputation() {
             assert!(*output == recompute(&window, &history.contents[at][0]), "seed {seed}, epoch {at}: {window:?}");
         });
     }
+}
+
+#[test]
+fn tiles_are_the_same_in_ranges_on_many_workers() {
+    let mut received = [0; 3];
+    for seed in 0..400 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let in_ranges = seed % 4 != 0;
+        let window = Window {
+            ties: Vec::new(),
+            partition: vec![column(0); usize::from(!in_ranges && rng.random())],
+            order: vec![random_sort(rng, op(column(1), "*", op(column(2), "-", int(1))))],
+            calls: vec![WindowCall::Ntile(*[1, 2, 3, 10, 50, 1000].choose(rng).unwrap())],
+        };
+        let inputs = [input(false)];
+        let history = History::random(rng, &inputs, 12, 60);
+        let mut cluster = Cluster::new(Task::Op(Op::Window(window.clone())), &inputs, Vec::new(), 2, seed);
+        if in_ranges {
+            cluster = cluster.placed_as(Lanes::RANGES.place(Width::of_pool(300), 5).unwrap());
+        }
+        for half in [0, 6] {
+            cluster.resize(3);
+            cluster.run(&history.steps[half..half + 6], |at, output| {
+                let expected = recompute(&window, &history.contents[half + at][0]);
+                assert!(*output == expected, "seed {seed}, epoch {}: {window:?}", half + at);
+            });
+        }
+        cluster.received.sort();
+        received.iter_mut().zip(&cluster.received).for_each(|(sum, own)| *sum += own * usize::from(in_ranges));
+    }
+    assert!(received[2] < 4 * received[0], "{received:?}");
 }
 
 #[test]
