@@ -20,7 +20,7 @@ pub use leader::{LeaderLink, LinkEvent};
 pub use listener::{Listener, endpoint_address, has_node_at};
 pub use tls::Tls;
 pub use usage::{
-    cpu_quota, machine_memory, process_cpu_time, process_usage, resident_bytes, stolen_and_used_ticks, thread_cpu_time,
+    cpu_quota, machine_memory, machine_ticks, process_cpu_time, process_usage, resident_bytes, thread_cpu_time,
 };
 
 /// Something that happened on one of a node's connections.

@@ -54,8 +54,8 @@ fn quota_cores(limit: &str) -> Option<f32> {
     Some(micros.next()?? as f32 / micros.next()?? as f32)
 }
 
-/// The machine's CPU time so far, in ticks: what its host has withheld from it, and what it has used.
-pub fn stolen_and_used_ticks() -> Option<[u64; 2]> {
+/// The machine's CPU time so far, in ticks: what its host has withheld from it, what it has used, and what it has left idle.
+pub fn machine_ticks() -> Option<[u64; 3]> {
     ticks_of(
         std::io::BufRead::lines(std::io::BufReader::new(std::fs::File::open("/proc/stat").ok()?))
             .next()?
@@ -64,10 +64,10 @@ pub fn stolen_and_used_ticks() -> Option<[u64; 2]> {
     )
 }
 
-fn ticks_of(line: &str) -> Option<[u64; 2]> {
+fn ticks_of(line: &str) -> Option<[u64; 3]> {
     let ticks = Vec::from_iter(line.split_whitespace().skip(1).map_while(|ticks| ticks.parse::<u64>().ok()));
-    let &[user, nice, system, _idle, _disk, interrupts, soft_interrupts, stolen] = ticks.first_chunk()?;
-    Some([stolen, user + nice + system + interrupts + soft_interrupts])
+    let &[user, nice, system, idle, disk, interrupts, soft_interrupts, stolen] = ticks.first_chunk()?;
+    Some([stolen, user + nice + system + interrupts + soft_interrupts, idle + disk])
 }
 
 /// This process's CPU time, resident memory and store requests, for the status.
@@ -83,7 +83,7 @@ pub fn process_usage(store: &Store) -> Usage {
 mod tests {
     #[test]
     fn stolen_time_is_told_from_used_and_idle_time() {
-        assert_eq!(super::ticks_of("cpu  224 1 1911 127765 381 2 152 1476 0 0"), Some([1476, 2290]));
+        assert_eq!(super::ticks_of("cpu  224 1 1911 127765 381 2 152 1476 0 0"), Some([1476, 2290, 128_146]));
         assert_eq!(super::ticks_of("cpu  224 0 1911 127765"), None);
     }
 

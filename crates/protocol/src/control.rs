@@ -142,8 +142,7 @@ pub struct Vitals {
     pub frozen: f32,
     /// The same, of the time in which it did not wait for a processor. A crowded machine does not raise it.
     pub stopped: f32,
-    /// The share of the CPU time that its machine has asked for in the last ten seconds, and its host has withheld.
-    pub stolen: f32,
+    pub stolen: Stolen,
     pub cpu_quota: Option<CpuQuota>,
     pub echo: Option<Echo>,
     /// The incarnations of the peers whose last few pings all took long. It begins to time those whenever the leader knocks.
@@ -224,6 +223,14 @@ pub struct Echo {
     pub stamp: u64,
     /// How long ago it came.
     pub age_ms: u64,
+}
+
+/// The CPU time that a virtual machine's host has withheld from it in the last ten seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stolen {
+    /// As a share of that which the machine has asked for, and of all that it has.
+    pub of_wanted: f32,
+    pub of_all: f32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use freshet_protocol::control::{CpuQuota, Pace};
+use freshet_protocol::control::{CpuQuota, Pace, Stolen};
 use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, SharedThreads};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
@@ -54,9 +54,9 @@ pub trait Compute: Send {
         0.0
     }
 
-    /// The share of the CPU time that the machine has lately asked for and its host has withheld.
-    fn stolen_share(&self) -> f32 {
-        0.0
+    /// What the machine's host has lately withheld.
+    fn stolen(&self) -> Stolen {
+        Stolen::default()
     }
 
     /// As of the last call of [`Compute::pace`].

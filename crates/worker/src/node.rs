@@ -477,7 +477,7 @@ impl Worker {
             occupation: self.vitals.occupation.take().filter(|_| is_in_same_epoch),
             frozen: frozen.max(self.compute.stopped_share()),
             stopped: self.compute.stopped_share(),
-            stolen: self.compute.stolen_share(),
+            stolen: self.compute.stolen(),
             cpu_quota: self.compute.cpu_quota(),
             slow_links: self.member.iter().flat_map(|member| member.peers.slow_links()).collect(),
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),

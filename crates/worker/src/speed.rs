@@ -6,8 +6,8 @@ use std::hint::black_box;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use freshet_net::{cpu_quota, process_cpu_time, stolen_and_used_ticks, thread_cpu_time};
-use freshet_protocol::control::CpuQuota;
+use freshet_net::{cpu_quota, machine_ticks, process_cpu_time, thread_cpu_time};
+use freshet_protocol::control::{CpuQuota, Stolen};
 use freshet_protocol::engine::{SharedThreads, ThreadTimes};
 
 use crate::crowding::{self, Crowding};
@@ -43,8 +43,8 @@ pub(crate) struct Speed {
     pub probe: Duration,
     /// As [`crate::Compute::stopped_share`].
     pub stopped_share: f32,
-    /// As [`crate::Compute::stolen_share`].
-    pub stolen_share: f32,
+    /// As [`crate::Compute::stolen`].
+    pub stolen: Stolen,
     pub quota: Option<CpuQuota>,
 }
 
@@ -85,7 +85,7 @@ impl Speedometer {
                 stretch_if_busy: 1.0,
                 probe: probe(),
                 stopped_share: 0.0,
-                stolen_share: 0.0,
+                stolen: Stolen::default(),
                 quota,
             },
             since: (Instant::now(), threads.times(), process_cpu_time()),
@@ -147,13 +147,13 @@ fn keep_probing(shared: &Weak<Shared>) {
     let (mut throttling, mut before) = (Throttling::default(), ThreadTimes::default());
     let mut theft = Theft::default();
     while let Some(shared) = shared.upgrade() {
-        let stolen_share = stolen_and_used_ticks().map_or(0.0, |ticks| theft.note(ticks));
+        let stolen = machine_ticks().map(|ticks| theft.note(ticks)).unwrap_or_default();
         let now = shared.threads.times();
         let ThreadTimes { wall, cpu, queued, .. } = now.since(std::mem::replace(&mut before, now));
         let (stopped_share, probe) = (throttling.measure(Times { wall, cpu, queued }, spin), probe());
         let mut state = shared.state();
         (state.speed.stopped_share, state.speed.probe) = (stopped_share, probe);
-        state.speed.stolen_share = stolen_share;
+        state.speed.stolen = stolen;
         state.is_crowded = queued > CROWDED_QUEUE_TIME;
         drop(state);
         drop(shared);

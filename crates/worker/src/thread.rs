@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
-use freshet_protocol::control::{CpuQuota, Pace};
+use freshet_protocol::control::{CpuQuota, Pace, Stolen};
 use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, SharedThreads, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
@@ -175,8 +175,8 @@ impl Compute for ComputeThread {
         self.speed.stopped_share
     }
 
-    fn stolen_share(&self) -> f32 {
-        self.speed.stolen_share
+    fn stolen(&self) -> Stolen {
+        self.speed.stolen
     }
 
     fn cpu_quota(&self) -> Option<CpuQuota> {

@@ -43,9 +43,9 @@ const WELL_FOR: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 6;
 /// A worker has no links while it is out, so nothing tells whether a slow one has mended. It counts as so many spells.
 const BAD_LINK_SPELLS: u32 = 3;
-/// A machine that gets so many times less of the CPU time that it asks for than others do adds about 100 ms to each stage,
-/// whatever its workers own. That comes and goes within minutes, so they count as having had so many spells.
-const ROBBED: f32 = 2.2;
+/// A machine whose host makes it [`SLOW`] adds about 100 ms to each stage, whatever its workers own. That must have cost this share
+/// of all its time, since many seem so while they idle. It comes and goes within minutes, so it counts as so many spells.
+const ROBBED_SHARE: f32 = 0.25;
 const ROBBED_SPELLS: u32 = 6;
 /// A worker that is less busy than this holds nobody up by computing slowly.
 const BUSY: f32 = 0.4;
@@ -197,7 +197,7 @@ fn stretch(known: &Known) -> f32 {
 
 /// The CPU time that its machine asks for, over that which it gets.
 fn want(known: &Known) -> f32 {
-    (1.0 - known.vitals.stolen).max(0.01).recip()
+    (1.0 - known.vitals.stolen.of_wanted).max(0.01).recip()
 }
 
 fn disk_latency(known: &Known) -> Option<f32> {
@@ -287,14 +287,15 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let remoteness = unless_overworked(distance(known) / usual_distance);
         let stutter = unless_overworked(stretch(known) / usual_stretch);
         let robbery = want(known) / usual_want;
-        let slowness = stutter.max(remoteness).max(disk).max(robbery);
+        let has_lost_much = known.vitals.stolen.of_all > ROBBED_SHARE;
+        let is_robbed = robbery > SLOW && (has_lost_much || known.verdict.slow);
+        let slowness = stutter.max(remoteness).max(disk);
         let is_throttled = known.vitals.stopped > 1.0 - SLOW.recip();
         let has_bad_disk = known.disk_problem().is_some();
         let is_outrun = has_punctual && unless_overworked(stretch(known)) > CRAWLING;
         let has_bad_link = worst_linked == Some(known.identity.incarnation);
         let (is_fast_enough, verdict) = (known.speed > SPEED_WELL, &mut known.verdict);
-        let is_unfit =
-            verdict.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link || robbery > ROBBED;
+        let is_unfit = verdict.judge_knocks(usual_knock, is_waiting) || has_bad_disk || has_bad_link || is_robbed;
         let distant_for = verdict.note_distance(now, remoteness > SLOW, sure_after);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { sure_after };
         let seems_slow = stutter.max(disk) > SLOW || is_outrun || crawls || seems_to_crawl;
@@ -315,10 +316,11 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         if !contradicts {
             verdict.contradicted = None;
         } else if now - *verdict.contradicted.get_or_insert(now) >= patience {
-            let least = if robbery > WELL { ROBBED_SPELLS } else { u32::from(has_bad_link) * BAD_LINK_SPELLS };
+            let least =
+                if robbery > WELL && has_lost_much { ROBBED_SPELLS } else { u32::from(has_bad_link) * BAD_LINK_SPELLS };
             let spells = (verdict.spells + u32::from(!verdict.slow)).max(least);
             *verdict = Verdict { slow: !verdict.slow, contradicted: None, spells, ..*verdict };
-            tracing::info!(worker = %known.identity.name, slow = verdict.slow, slowness, "a worker's speed has changed");
+            tracing::info!(worker = %known.identity.name, slow = verdict.slow, slowness, robbery, "a worker's speed has changed");
         }
     }
 }
@@ -326,7 +328,7 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
 #[cfg(test)]
 mod tests {
     use freshet_protocol::Peer;
-    use freshet_protocol::control::{CpuQuota, Identity, Pace, Progress, Vitals};
+    use freshet_protocol::control::{CpuQuota, Identity, Pace, Progress, Stolen, Vitals};
     use freshet_protocol::team::Replica;
 
     use super::*;
@@ -557,16 +559,18 @@ mod tests {
 
     #[test]
     fn a_machine_that_its_host_starves_stays_out_through_a_lull_unless_most_are_starved() {
-        let slow_after = |bench: &mut Bench, stolen: [f32; 3]| {
+        let slow_after = |bench: &mut Bench, stolen: [f32; 3], wanted: f32| {
+            let stolen = stolen.map(|of_wanted| Stolen { of_wanted, of_all: of_wanted * wanted });
             let pace = Pace { effort: 1.0, ..Pace::default() };
             bench.ever_slow(|worker, _| Vitals { pace, stolen: stolen[worker], ..Vitals::default() });
             Vec::from_iter(bench.roster.iter().map(|known| known.verdict.is_slow()))
         };
         let bench = &mut Bench::new();
-        assert_eq!(slow_after(bench, [0.7, 0.7, 0.6]), [false; 3]);
-        assert_eq!(slow_after(bench, [0.7, 0.05, 0.0]), [true, false, false]);
+        assert_eq!(slow_after(bench, [0.7, 0.7, 0.6], 0.7), [false; 3]);
+        assert_eq!(slow_after(bench, [0.7, 0.05, 0.0], 0.1), [false; 3], "it idles");
+        assert_eq!(slow_after(bench, [0.7, 0.05, 0.0], 0.7), [true, false, false]);
         assert_eq!(
-            [(); 3].map(|()| slow_after(bench, [0.0, 0.3, 0.0])[..2].to_vec()),
+            [(); 3].map(|()| slow_after(bench, [0.0, 0.5, 0.0], 0.7)[..2].to_vec()),
             [[true, false], [true, false], [false; 2]]
         );
     }

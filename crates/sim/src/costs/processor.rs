@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_protocol::control::Pace;
+use freshet_protocol::control::{Pace, Stolen};
 use freshet_protocol::engine::{ConcurrentStages, Engine, EngineTimes, Halt, Inspection, LazyPayloads, Next, StageEnd};
 use freshet_protocol::step::Step;
 use freshet_protocol::work::Work;
@@ -180,8 +180,9 @@ impl Compute for Processor {
         (self.threads > 1.0).then_some(self)
     }
 
-    fn stolen_share(&self) -> f32 {
-        if self.is_robbed() { ROBBED_SHARE as f32 } else { 0.0 }
+    fn stolen(&self) -> Stolen {
+        let of_wanted = if self.is_robbed() { ROBBED_SHARE as f32 } else { 0.0 };
+        Stolen { of_wanted, of_all: of_wanted * 0.5 }
     }
 
     fn interrupt(&mut self) {}
