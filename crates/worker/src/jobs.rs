@@ -69,6 +69,8 @@ impl Saving {
 /// A chore waits in a queue, so none may change which vnodes the engine holds, but for a restart. That replaces the queue.
 pub(crate) enum Chore {
     Restart(Layout, Vec<Vnode>),
+    /// An epoch has finished. Screens wait for its changes, so the gateways get those before any other chore is done.
+    Answers,
     Meter,
     Loads,
     /// An epoch that could not be read, with its catalog.
@@ -163,6 +165,7 @@ impl Worker {
                     Outcome::Metered(engine.meter())
                 })
             }
+            Some(Chore::Answers) => self.answer(true).or_else(|| self.chore()),
             Some(Chore::Loads) => task(|engine| Outcome::Loads(engine.take_loads())),
             Some(Chore::Trim(mut work, catalog)) => task(move |engine| {
                 engine.trim(&mut work, &catalog);
@@ -456,6 +459,9 @@ impl Worker {
                     return self.chores.extend([Chore::Meter, Chore::Background]);
                 };
                 member.finished_at = Instant::now();
+                if !matches!(self.chores.front(), Some(Chore::Restart(..) | Chore::Answers)) {
+                    self.chores.push_front(Chore::Answers);
+                }
                 self.housekeeping.after_epoch(member.finished_at, time, &mut self.chores);
                 self.vitals.problem = None;
                 if !self.chores.iter().any(|chore| matches!(chore, Chore::Background)) {
