@@ -1155,3 +1155,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
 - [5520](5520-a-review-of-relays.md) A review of relays
 - [5481](5481-what-else-sat-on-one-vnode.md) What else sat on one vnode, or cost as much as its state
+- [5420](5420-cheaper-barriers-and-not-fewer.md) Cheaper barriers, and not fewer
