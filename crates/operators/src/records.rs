@@ -103,10 +103,11 @@ impl Payloads {
 
 /// Which of a worker's lanes has a vnode.
 ///
-/// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. The factor was searched
-/// for to spread both kinds evenly.
+/// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. Each lane that it runs on costs as
+/// much as tens of records do. So the lanes take turns in stretches: any 64 consecutive vnodes are spread evenly over all, and a
+/// small operator's few are on one or two. The factor is odd, which makes all strides even too.
 pub fn lane_of(vnode: Vnode, lanes: usize) -> usize {
-    vnode.index() * 767 % VNODES * lanes / VNODES
+    vnode.index() * 63 % VNODES * lanes / VNODES
 }
 
 /// Divides payloads into so many, by the owners of their records' vnodes. Each gets the records for [`Vnode::SHARED`].
@@ -349,13 +350,30 @@ mod tests {
         (0..64).map(choose).collect()
     }
 
+    /// How many of an operator's vnodes each lane has.
+    fn by_lane(lanes: usize, first: usize, vnodes: usize, stride: usize) -> Vec<usize> {
+        let mut counts = vec![0; lanes];
+        (0..vnodes).for_each(|at| counts[lane_of(Vnode(((first + at * stride) % VNODES) as u16), lanes)] += 1);
+        counts
+    }
+
     #[test]
     fn the_vnodes_of_an_operator_are_spread_over_all_lanes() {
-        for (lanes, stride) in (1..=32).flat_map(|lanes| [1, 16].map(|stride| (lanes, stride))) {
-            let mut counts = vec![0; lanes];
-            (0..256).for_each(|at| counts[lane_of(Vnode((3001 + at * stride) % VNODES as u16), lanes)] += 1);
-            assert!(counts.iter().all(|count| count * lanes <= 3 * 256 / 2), "{counts:?} at a stride of {stride}");
+        for (lanes, first) in (1..=32).flat_map(|lanes| [0, 3001, 4090].map(|first| (lanes, first))) {
+            for (vnodes, stride) in [(64, 1), (256, 1), (256, 16), (1024, 4)] {
+                let counts = by_lane(lanes, first, vnodes, stride);
+                assert!(
+                    counts.iter().all(|count| count * lanes <= 3 * vnodes / 2),
+                    "{counts:?} at a stride of {stride}"
+                );
+            }
         }
+    }
+
+    #[test]
+    fn a_small_operator_runs_on_few_lanes() {
+        let used = |first, vnodes| by_lane(6, first, vnodes, 1).into_iter().filter(|count| *count > 0).count();
+        assert!((0..VNODES).all(|first| used(first, 8) <= 2 && used(first, 16) <= 3 && used(first, 48) >= 5));
     }
 
     #[test]
