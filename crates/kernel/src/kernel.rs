@@ -17,7 +17,7 @@ use crate::join::Chunk;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Update, tag};
 use crate::readers::ReaderSets;
-use crate::registry::{PlanChange, adapt, register};
+use crate::registry::{PlanChange, adapt, register, union};
 use crate::shape::Shape;
 use crate::shards::{IndexedFacts, Shards, slot};
 use crate::watch::Interests;
@@ -250,8 +250,8 @@ impl Operator for Kernel {
         let mut due = None;
         if self.numbers.is_none() {
             let (numbers, change) = register(context.tables.map(slot::REGISTRY), &self.plan.shape.ids());
-            // A shard without facts has no copies either.
-            (self.numbers, due) = (Some(numbers), Some((change, context.tables.map(slot::PAGES).vnodes())));
+            let shards = union(context.tables.map(slot::PAGES).vnodes(), context.tables.map(slot::COPIES).vnodes());
+            (self.numbers, due) = (Some(numbers), Some((change, shards)));
         }
         let numbers = self.numbers.as_deref().unwrap_or_default();
         let mut shards = Shards::open(&self.plan, numbers, &self.cache, context.tables);

@@ -3,7 +3,7 @@
 //! What is stored for a path begins with a small number. The registry lists the paths and their numbers, in the shared vnode.
 //! When they change, each vnode is *adapted* before it gets any other record. That takes as many steps as it needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_operators::{Emit, OverBudget, Record};
 use freshet_protocol::{Epoch, Vnode};
@@ -79,6 +79,11 @@ impl PlanChange {
         // A scan also has the terms that cancel each other. To discard those too would double them with each retirement.
         retired.into_iter().filter(|(_, count)| *count != 0).map(|((key, row), count)| (key, row, count)).collect()
     }
+}
+
+/// The vnodes of two tables. A shard's copies may outlast its facts.
+pub fn union(these: Vec<Vnode>, those: Vec<Vnode>) -> Vec<Vnode> {
+    Vec::from_iter(BTreeSet::from_iter(these.into_iter().chain(those)))
 }
 
 /// Adapts the vnodes that are `due` for a change of the plan, and those that earlier steps have left.

@@ -13,14 +13,13 @@ use freshet_state::{Bag, Key};
 use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
+use crate::parting::Classes;
 use crate::readers::ReaderSets;
 use crate::shards::{IndexedFacts, Referrers, Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: Size = Size::new(16 * 1024);
 const SPILLED_CHUNK_FACTS_MAX: Size = Size::new(2048);
-/// Fewer facts than this are not worth a chunk of their own.
-const SEPARATE_FACTS_MIN: Size = Size::new(128);
 
 /// A fact to replay, and the position of the set of readers for which it is retracted. It is added for the next set.
 #[derive(Clone, Copy)]
@@ -170,21 +169,13 @@ impl Shards<'_> {
         let chunk_facts = if self.have_spilled { SPILLED_CHUNK_FACTS_MAX.get() } else { CHUNK_FACTS_MAX.get() };
         // Each step lists the facts anew, so it must get through a fair part of them.
         let chunk_facts = chunk_facts.min((out.fuel().rows as usize).max(found.len() / 4 + 1));
-        for (number, found) in found.chunks_mut(chunk_facts).enumerate() {
+        let classes = Classes::new(&self.plan.interests, sets);
+        for (number, found) in found.chunks(chunk_facts).enumerate() {
             if number > 0 && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
-            // Each bound of a window has readers of its own, who need far fewer columns than all of them together.
-            let is_window = self.plan.terms[edited.path].is_some();
-            if is_window {
-                found.sort_by_key(|fact| fact.concern);
-            }
-            let mut rest = &found[..];
-            while !rest.is_empty() {
-                let concern =
-                    rest.get(SEPARATE_FACTS_MIN.get()).filter(|_| is_window).map_or(u32::MAX, |fact| fact.concern);
-                let part = rest.split_off(..rest.partition_point(|fact| fact.concern <= concern));
-                self.replay_chunk(part.expect("it is within the rest"), sets, edited, out)?;
+            for part in classes.part(found, |fact| fact.concern as usize / 2) {
+                self.replay_chunk(&part, sets, edited, out)?;
             }
         }
         Ok(None)

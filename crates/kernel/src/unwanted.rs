@@ -64,7 +64,7 @@ impl StoredInput for IndexedFacts<'_> {
         for part in self.facts.parts(shard) {
             let (ids, facts) = self.facts.part(shard, &part);
             let mut stays = self.test(&facts, &[Some(wanted)]).remove(0);
-            // A block without facts would count as one that has yet to be stored, and such a shard as one without copies.
+            // A block without facts would count as one that has yet to be stored.
             if !stays.contains(&true) {
                 stays.iter_mut().take(1).for_each(|first| *first = true);
             }

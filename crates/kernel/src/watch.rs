@@ -24,6 +24,8 @@ pub struct Interests {
     pub running: Readers,
     pub facts: Interest,
     pub paths: Vec<Interest>,
+    /// For each column that a join may have to read, and each path that it may have to follow, the readers that need that.
+    pub needs: Vec<Readers>,
 }
 
 /// What they take from the facts, or from the copies of one path.
@@ -31,6 +33,8 @@ pub struct Interest {
     /// The readers of any of its columns, and those of each.
     pub readers: Readers,
     pub columns: Vec<Readers>,
+    /// The readers of its columns, and of those of the paths that go on from it.
+    pub followers: Readers,
     /// For each column, whether any reader wants more of it than whether it is NULL. An inner join asks only that of a key.
     pub is_valued: Vec<bool>,
     /// For each column, the readers that watch it as it is.
@@ -107,8 +111,11 @@ impl Interests {
         let mut paths: Vec<Interest> =
             shape.paths.iter().enumerate().map(|(at, path)| interest(Some(at), path.types.len())).collect();
         let mut followers: Vec<Readers> = paths.iter().map(|path| path.readers.clone()).collect();
-        for path in shape.paths.iter().rev() {
+        let mut needs = Vec::from_iter(paths.iter().chain([&facts]).flat_map(|it| &it.columns).cloned());
+        for (at, path) in shape.paths.iter().enumerate().rev() {
             let own = followers.pop().expect("each path has followers");
+            needs.push(own.clone());
+            paths[at].followers = own.clone();
             path.parent.inspect(|parent| own.add_to(&mut followers[*parent].0));
             let parent = path.parent.map_or(&mut facts, |parent| &mut paths[parent]);
             path.key.iter().flat_map(Expr::columns).for_each(|at| own.add_to(&mut parent.followed_columns[at].0));
@@ -123,7 +130,8 @@ impl Interests {
                 }
             }
         }
-        Self { readers: members.len(), running, facts, paths }
+        needs.retain(|readers| !readers.is_empty());
+        Self { readers: members.len(), running, facts, paths, needs }
     }
 }
 
@@ -132,6 +140,7 @@ impl Interest {
         let (columns, watched_columns) = (vec![none.clone(); width], vec![none.clone(); width]);
         let mut this = Self {
             readers: none.clone(),
+            followers: none.clone(),
             is_valued: vec![false; width],
             columns,
             followed_columns: watched_columns.clone(),
