@@ -36,7 +36,7 @@ const POSTPONEMENTS_MAX: usize = 32;
 /// A page is sorted for the scans of one kind if there are at least this many.
 const SORTING_SCANS_MIN: usize = 8;
 /// The workers test the conditions of up to so many scans themselves, which costs less than sending all rows.
-const SIEVED_SCANS_MAX: usize = 4;
+const SIEVED_SCANS_MAX: usize = 16;
 
 /// What is read, and from which teams. Only requests that agree on all of it can share a question.
 #[derive(Clone, PartialEq, Eq, Hash)]

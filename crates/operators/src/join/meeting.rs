@@ -343,7 +343,7 @@ impl<'a> Meeting<'a> {
     ) -> Result<Probed, OverBudget> {
         let (shape, other) = (self.shape, 1 - side);
         probes.iter().for_each(|(_, key)| self.rows[other].file(*key));
-        let (kept, mut keys, mut large) = (&self.rows[other], Vec::new(), Vec::new());
+        let (kept, mut keys, mut large, held) = (&self.rows[other], Vec::new(), Vec::new(), Default::default());
         let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], &mut self.visits[side], out);
         for probes in probes.chunks(kept.prefetch_keys()) {
             keys.clear();
@@ -358,7 +358,11 @@ impl<'a> Meeting<'a> {
                 }
             }
         }
-        offer_ranges(shape, side, changes, large, &mut matcher)?;
+        if shape.is_spatial {
+            super::spatial::offer_near((shape, side), changes, large, &held, &mut matcher)?;
+        } else {
+            offer_ranges(shape, side, changes, large, &mut matcher)?;
+        }
         matcher.finish()
     }
 
@@ -568,8 +572,6 @@ fn offer_ranges<'a>(
 ) -> Result<(), OverBudget> {
     if probes.is_empty() {
         return Ok(());
-    } else if shape.is_spatial {
-        return super::spatial::offer_near((shape, side), changes, probes, matcher);
     }
     let other = &shape.sides[1 - side];
     let place = |(_, key, _): &(usize, Key<'a>, Rows)| (key.vnode(), key.bytes());

@@ -167,6 +167,9 @@ impl Operator for Join {
             self.emit_unmatchable(side, &this.layout, &inbox.take(Tag::NullKey, side), out)?;
             self.emit_unmatchable(side, &this.unmatchable, &inbox.take(Tag::Refused, side), out)?;
         }
+        if self.shape.is_spatial {
+            self.shape.tree.get_mut().room = context.tables.cache_room();
+        }
         self.hot.take_notices(context, &mut inbox);
         self.hot.sample(&self.shape, context, &inbox);
         for (place, visits) in Place::ALL.into_iter().zip(&mut self.visits) {

@@ -31,7 +31,10 @@ pub fn column(field: Field, rows: &mut [&[u8]]) -> ArrayRef {
         Type::Float4 => primitive::<Float32Type>(field, rows, |row| take_float(row, mask) as f32),
         Type::Float8 => primitive::<Float64Type>(field, rows, |row| take_float(row, mask)),
         Type::Text => strings::<Utf8Type>(field, rows, take_text),
-        held_as_bytes!() => strings::<BinaryType>(field, rows, |row, mask, out| take_held(field.ty, row, mask, out)),
+        held_as_bytes!() => {
+            let mut recent = RecentValues::default();
+            strings::<BinaryType>(field, rows, |row, mask, out| recent.take(field.ty, row, mask, out))
+        }
         Type::Uuid => uuids(rows.iter_mut().map(|row| (!field.take_null(row)).then(|| take_fixed::<16>(row, mask)))),
         Type::Interval => {
             primitive::<IntervalMonthDayNanoType>(field, rows, |row| take_interval(row, mask, field.canonical))
@@ -45,6 +48,32 @@ fn take_held(ty: Type, bytes: &mut &[u8], mask: u8, out: &mut Vec<u8>) {
     take_bytea(bytes, mask, out);
     if ty == Type::Jsonb {
         crate::jsonb::restore(out, start);
+    }
+}
+
+/// The last few long values of a column: where each was encoded and in how many bytes, and where it is in the column. A join
+/// pairs one stored row with several others in turn, and copying its value is ten times as fast as decoding it again.
+#[derive(Default)]
+struct RecentValues([(usize, usize, std::ops::Range<usize>); 4]);
+
+impl RecentValues {
+    const BYTES_MIN: usize = 256;
+
+    /// As [`take_held`].
+    #[inline]
+    fn take(&mut self, ty: Type, bytes: &mut &[u8], mask: u8, out: &mut Vec<u8>) {
+        let (address, len, start) = (bytes.as_ptr().addr(), bytes.len(), out.len());
+        if len >= Self::BYTES_MIN
+            && let Some((_, encoded, decoded)) = self.0.iter().find(|it| it.0 == address)
+        {
+            *bytes = &bytes[*encoded..];
+            return out.extend_from_within(decoded.clone());
+        }
+        take_held(ty, bytes, mask, out);
+        if out.len() - start >= Self::BYTES_MIN {
+            self.0.rotate_right(1);
+            self.0[0] = (address, len - bytes.len(), start..out.len());
+        }
     }
 }
 
@@ -82,7 +111,7 @@ fn primitive<T: ArrowPrimitiveType>(
 fn strings<T: ByteArrayType<Offset = i32>>(
     field: Field,
     rows: &mut [&[u8]],
-    take: impl Fn(&mut &[u8], u8, &mut Vec<u8>),
+    mut take: impl FnMut(&mut &[u8], u8, &mut Vec<u8>),
 ) -> ArrayRef {
     let mut bytes = Vec::with_capacity(rows.len() * 8);
     let (lengths, nulls) = take_each(field, rows, |row| {

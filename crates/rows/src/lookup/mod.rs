@@ -13,6 +13,7 @@ mod visible;
 
 use std::borrow::Cow;
 
+use freshet_geo::BoxKey;
 use freshet_plan::{Element, Expr, ExprKind, Function, Type};
 use serde::{Deserialize, Serialize};
 
@@ -61,8 +62,9 @@ pub enum Test {
 }
 
 impl Condition {
+    /// `last_box` spares the tests of several areas from each finding the row's box.
     #[inline]
-    fn matches(&self, layout: &RowLayout, row: &[u8]) -> bool {
+    fn matches(&self, layout: &RowLayout, row: &[u8], last_box: &mut Option<(usize, Extent, BoxKey)>) -> bool {
         let key = || layout.key(row, self.column);
         match &self.test {
             Test::OneOf(values) => {
@@ -70,8 +72,14 @@ impl Condition {
                 values.binary_search_by(|value| value[..].cmp(key)).is_ok()
             }
             Test::Between { from, below } => (&from[..]..&below[..]).contains(&&*key()),
-            Test::AnyOf(alternatives) => alternatives.iter().any(|all| all.iter().all(|it| it.matches(layout, row))),
-            Test::Meets(area) => area.key().meets(layout.box_of(row, self.column, area.extent)),
+            Test::AnyOf(alternatives) => {
+                alternatives.iter().any(|all| all.iter().all(|it| it.matches(layout, row, last_box)))
+            }
+            Test::Meets(area) => {
+                last_box.take_if(|(column, extent, _)| (*column, *extent) != (self.column, area.extent));
+                let found = || (self.column, area.extent, layout.box_of(row, self.column, area.extent));
+                area.key().meets(last_box.get_or_insert_with(found).2)
+            }
         }
     }
 
@@ -250,7 +258,8 @@ impl Lookup {
     /// Whether a row passes the conditions.
     #[inline]
     pub fn matches(&self, layout: &RowLayout, row: &[u8]) -> bool {
-        self.conditions.iter().all(|condition| condition.matches(layout, row))
+        let mut last_box = None;
+        self.conditions.iter().all(|condition| condition.matches(layout, row, &mut last_box))
     }
 
     /// The list of values that the conditions allow for a column, if one of them is a [`Test::OneOf`].
