@@ -57,7 +57,10 @@ pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use deferred::Deferred;
 pub use delta::{Delta, DeltaRows};
-pub use live::{CostlyQueries, Definition, LivePlan, PLAN_BYTES_FREE, Planner, SUBQUERY_PREFIX, UnfitQuery};
+pub use live::{
+    CostlyQueries, Definition, LIST_PREFIX, List, LivePlan, PLAN_BYTES_FREE, Planner, SUBQUERY_PREFIX, SubqueryRows,
+    UnfitQuery,
+};
 pub use message::{Body, InError, Json, Message, Reason};
 pub use readable::Unreadable;
 pub use relay::{Continuation, CutShort, Given};

@@ -42,7 +42,7 @@ pub(crate) struct Origin {
     pub row_filters: Box<[freshet_protocol::row_filters::RowFilterId]>,
     /// Each [`crate::LivePlan::claims_id`].
     pub claims: Box<[freshet_protocol::row_filters::RowFilterId]>,
-    /// The subqueries of her policies.
+    /// The subqueries of her policies, and the lists of her queries.
     pub subqueries: Box<[Followed]>,
     /// Whether their rows have changed since her views and queries were planned.
     pub has_new_members: bool,
@@ -80,7 +80,7 @@ pub(crate) enum Renewal {
     Replanned(Box<[Followed]>),
     /// As `Replanned`, where what she has followed has gone to another schema, and still runs.
     Swapped(Box<[Followed]>),
-    /// Only her row filters have changed, with the rows of their subqueries.
+    /// Only her row filters and plans have changed, with the rows of their subqueries.
     Refiltered(Box<[Followed]>),
     Ended(Reason),
 }
@@ -179,8 +179,8 @@ impl Origin {
         Some(Failure::stopped(ViewId(0), VIEW_RENAMED, &message).into())
     }
 
-    pub fn set_members(&mut self, members: freshet_plan::Members) {
-        self.has_new_members |= self.interest.planner.as_ref().is_some_and(|planner| planner.set_members(members));
+    pub fn set_subquery_rows(&mut self, rows: crate::SubqueryRows) {
+        self.has_new_members |= self.interest.planner.as_ref().is_some_and(|planner| planner.set_subquery_rows(rows));
     }
 
     /// Looks at the newest catalog, for a subscriber who holds this epoch. Unless she `holds_rows`, she is waiting for a

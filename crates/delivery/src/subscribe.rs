@@ -184,7 +184,7 @@ impl Shared {
         }
 
         let calls_functions = plans.iter().any(|plan| plan.calls_functions);
-        let row_filters = plans.iter().filter_map(|plan| plan.row_filter_id).collect();
+        let row_filters = plans.iter().chain(&subqueries).filter_map(|plan| plan.row_filter_id).collect();
         let claims = plans.iter().filter_map(|plan| plan.claims_id).collect();
         let mut sources = Vec::new();
         for (name, id) in views {

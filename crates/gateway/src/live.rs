@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use freshet_delivery::{
-    CostlyQueries, Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, SUBQUERY_PREFIX, Subscription,
-    UnfitQuery, Version,
+    CostlyQueries, Definition, Interest, LIST_PREFIX, List, LivePlan, PLAN_BYTES_FREE, Planner, Refusal,
+    SUBQUERY_PREFIX, SubqueryRows, Subscription, UnfitQuery, Version,
 };
 use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
-use freshet_plan::{Catalog, Expr, Members, Op, Plan, Relation, SearchPath, ZoneName};
+use freshet_plan::{Catalog, Expr, MEMBERS_MAX, Op, Plan, Relation, SearchPath, ZoneName};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_sql::{LiveSelect, Parameter, Statement};
@@ -41,8 +41,8 @@ struct Subscriber {
     gateway: Gateway,
     grant: Grant,
     queries: Arc<[LiveSql]>,
-    /// What the subqueries of her policies have last given.
-    members: Mutex<Option<Arc<Members>>>,
+    /// What her subqueries have last given.
+    subquery_rows: Mutex<Option<Arc<SubqueryRows>>>,
     /// From this epoch on, all that has been planned for her has had its copies.
     complete_from: AtomicU64,
 }
@@ -85,7 +85,7 @@ impl Gateway {
             gateway: self.clone(),
             grant: grant.clone(),
             queries: queries.into(),
-            members: Mutex::default(),
+            subquery_rows: Mutex::default(),
             complete_from: AtomicU64::default(),
         };
         interest.planner = Some(Arc::new(subscriber));
@@ -137,9 +137,9 @@ impl Planner for Subscriber {
         self.grant.qualify("")
     }
 
-    fn set_members(&self, members: Members) -> bool {
-        let members = Arc::new(members);
-        self.members.lock().expect("its holders do not panic").replace(members.clone()) != Some(members)
+    fn set_subquery_rows(&self, rows: SubqueryRows) -> bool {
+        let rows = Arc::new(rows);
+        self.subquery_rows.lock().expect("its holders do not panic").replace(rows.clone()) != Some(rows)
     }
 
     fn complete_from(&self) -> Epoch {
@@ -166,7 +166,8 @@ impl Planner for Subscriber {
             if filtered.is_empty() && self.queries.is_empty() {
                 return Ok(Ok(Vec::new()));
             }
-            let members = self.members.lock().expect("its holders do not panic").clone();
+            let known = self.subquery_rows.lock().expect("its holders do not panic").clone();
+            let members = known.as_ref().map(|known| known.members.clone());
             members.as_deref().map_or(Ok(()), members::check_size)?;
             let grant = self.grant.with_policy_inputs(members.map_or(PolicyInputs::Unread, PolicyInputs::Read));
             let (queries, budget) = (self.queries.clone(), self.gateway.memory.text.clone());
@@ -174,7 +175,7 @@ impl Planner for Subscriber {
             let running = self.gateway.start_statement_in_turn(&self.grant).await;
             let planned_in = version.clone();
             let plan_all = move || {
-                let (catalog, mut plans) = (&version.catalog, Vec::new());
+                let (catalog, mut plans, mut lists) = (&version.catalog, Vec::new(), Vec::new());
                 for (name, id) in filtered {
                     plans.extend(
                         whole_view(catalog, id)
@@ -188,7 +189,7 @@ impl Planner for Subscriber {
                         only_statement(sql)?.in_time_zone(time_zone.clone()).with_search_path(search_path.clone());
                     statement.check_takes(parameters.len())?;
                     let reader = grant.reader().unwrap_or_default();
-                    let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
+                    let mut select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
                         Ok(select) => select,
                         Err(error) => {
                             let error = Error::from(error);
@@ -208,8 +209,25 @@ impl Planner for Subscriber {
                     grant.may_read_relation(catalog, select.source.into())?;
                     let id = grant.claims_filter_id(catalog, (sql, parameters), &select);
                     let claims_id = id.and_then(|_| grant.claims_id((select.source, sql)));
+                    for list in select.lists.iter().map(|list| &list.select) {
+                        grant.may_read_relation(catalog, list.source.into())?;
+                        lists.extend((!lists.contains(list)).then(|| list.clone()));
+                    }
+                    if let Err(refusal) = fill_lists(&mut select, known.as_deref(), grant.reader().is_some()) {
+                        let first = select.relations[0];
+                        let named = select.vacated_name.unwrap_or_else(|| catalog.describe(first).0.to_owned());
+                        plans.push(Err(UnfitQuery { name: name.clone(), reads: (named, first), refusal }));
+                        continue;
+                    }
                     let plan = compile(&grant, &budget, &version, name.clone(), select)?;
                     plans.push(Ok(LivePlan { row_filter_id: id.or(plan.row_filter_id), claims_id, ..plan }));
+                }
+                if lists.len() > QUERIES_MAX {
+                    let message = format!("a subscription's live queries can join at most {QUERIES_MAX} lists");
+                    return Err(Error::new(Kind::Invalid, "invalid_parameter", message));
+                }
+                for (number, list) in lists.into_iter().enumerate() {
+                    plans.push(Ok(compile(&grant, &budget, &version, format!("{LIST_PREFIX}{number}"), list)?));
                 }
                 let read = plans.iter().flatten().map(|plan| plan.definition.source);
                 for (number, subquery) in grant.policy_subqueries(catalog, read).into_iter().enumerate() {
@@ -229,6 +247,31 @@ impl Planner for Subscriber {
     }
 }
 
+/// Puts the rows of a query's lists into its plan. One that has not been read counts as empty, since she is sent nothing before
+/// it has been, and the query is then planned again.
+fn fill_lists(select: &mut LiveSelect, known: Option<&SubqueryRows>, obeys_policies: bool) -> Result<(), Refusal> {
+    let in_error =
+        |code: &str, message: String| Refusal::Query { code: code.into(), error: message.into(), may_pass: false };
+    let rows = select.lists.iter().map(|list| match known.and_then(|known| known.lists.get(&list.select.plan)) {
+        None => Ok(&[][..]),
+        Some(List::Rows(rows)) => Ok(&rows[..]),
+        Some(List::TooLong) => {
+            let message = format!(
+                "a list that the live query joins has over {MEMBERS_MAX} rows; make a materialized view of the join"
+            );
+            Err(in_error("program_limit_exceeded", message))
+        }
+        // The value may be of a row that is hidden from her.
+        Some(List::InError(error)) if obeys_policies => Err(in_error(&error.code, error.without_value().message)),
+        Some(List::InError(error)) => Err(in_error(&error.code, error.message.clone())),
+    });
+    let rows = rows.collect::<Result<Vec<_>, _>>()?;
+    if !rows.is_empty() {
+        select.plan = select.plan_with(&rows);
+    }
+    Ok(())
+}
+
 fn refusal(error: Error) -> Refusal {
     let may_pass = matches!(error.kind, Kind::Overloaded | Kind::Unavailable);
     Refusal::Query { may_pass, code: error.code.to_string(), error: error.into() }
@@ -243,18 +286,8 @@ fn only_statement(sql: &str) -> Result<Statement> {
 fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
     let view = &catalog.views[&id];
     let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: view.columns.iter().map(|it| it.ty).collect() };
-    let (key, relations) = (view.materialized.as_ref()?.key.clone(), vec![Relation::View(id)]);
-    Some(LiveSelect {
-        plan,
-        source: Source::View(id),
-        columns: view.columns.clone(),
-        declared: view.definition.declared.clone(),
-        key,
-        relations,
-        vacated_name: None,
-        reads_claims: false,
-        calls_functions: false,
-    })
+    let (key, declared) = (view.materialized.as_ref()?.key.clone(), view.definition.declared.clone());
+    Some(LiveSelect { declared, key, ..LiveSelect::of_relation(plan, Source::View(id), view.columns.clone()) })
 }
 
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {

@@ -5,42 +5,30 @@
 //! too, since its rows and its changes both go on without the rows that fail.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_limits::{Claim, supervise};
-use freshet_live::{Arrangement, Evaluator, Probe, Stall};
+use freshet_live::{Evaluator, Probe, Stall};
 use freshet_protocol::results::{Failure, OnError, ViewError};
-use freshet_protocol::{Epoch, TeamId, Timestamp};
+use freshet_protocol::{Epoch, TeamId};
 use freshet_rows::Changes;
-use freshet_rows::lookup::{Collected, Collector, Lookup};
-use freshet_uplink::Unread;
-use futures::future::Either;
+use freshet_rows::lookup::Collected;
 use tokio::time::Instant;
 
-use super::arrangements::SharedArrangement;
 use super::memory::{BLAMELESS_BYTES_MAX, Denied, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
 use super::parts::{Parts, WholeEpoch};
-use super::threads::acquire;
+use super::selection::Selected;
+use super::source::SourceEpoch;
 use super::{LiveQuery, PLAN_BYTES_FREE};
-use crate::delta::Filter;
-use crate::ring::{Coverage, Run};
-use crate::{Deferred, Delta, compute, lock};
+use crate::ring::Run;
+use crate::{compute, lock};
 
 /// A light query takes this many bytes of rows on the thread that asks, in under a millisecond.
-const INLINE_BYTES_MAX: usize = 32 * 1024;
-/// An epoch with up to so many bytes of changes is sorted, or looked through, on the thread that asks. That takes a few
-/// milliseconds once, and spares thousands of queries from being woken twice.
-const INLINE_EPOCH_BYTES_MAX: usize = 1 << 20;
-/// What a query may select from an epoch without claiming the memory.
-const UNCLAIMED_BYTES_MAX: usize = 32 * 1024;
-/// A change's length and count take about this much, beside its row.
-const CHANGE_OVERHEAD_BYTES: usize = 4;
+pub(super) const INLINE_BYTES_MAX: usize = 32 * 1024;
 /// For loading a query, or for one epoch's changes.
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 /// A query may use half of a thread. It is ended when it has used this much more than that.
@@ -78,31 +66,6 @@ pub(super) struct Instance {
     solvent_at: Instant,
     /// How long it has waited for other threads and run on them, since it last began to catch up.
     delay: Duration,
-}
-
-/// One epoch of the source.
-struct SourceEpoch {
-    epoch: Epoch,
-    /// Empty if nothing changed.
-    changes: Bytes,
-    /// It stands for them if only the workers have them.
-    deferred: Option<Deferred>,
-    arrangement: Option<Arc<SharedArrangement>>,
-    error: Option<Arc<ViewError>>,
-    skipped_by: Option<TeamId>,
-}
-
-impl SourceEpoch {
-    fn of(epoch: Epoch, changes: Bytes) -> SourceEpoch {
-        SourceEpoch { epoch, changes, deferred: None, arrangement: None, error: None, skipped_by: None }
-    }
-}
-
-/// What a query needs of one epoch's changes.
-enum Selected {
-    All(Changes, Option<QueryMemory>),
-    /// They take too much memory at once, or there is none for them. They must be selected part by part.
-    TooMany(WholeEpoch),
 }
 
 impl Instance {
@@ -449,261 +412,7 @@ async fn difference(old: Changes, new: Changes) -> Changes {
     compute(bytes, move || Changes::net(new.iter().chain(old.iter().map(|(row, count)| (row, -count))))).await
 }
 
-/// Collects changes up to a size, and beyond that only measures them.
-struct Selection {
-    changes: Changes,
-    /// Of all that was added, whether or not it was kept.
-    bytes: usize,
-    bytes_max: usize,
-}
-
-impl Selection {
-    fn up_to(bytes_max: usize) -> Selection {
-        Selection { changes: Changes::default(), bytes: 0, bytes_max }
-    }
-
-    fn add(&mut self, row: &[u8], count: i64) {
-        self.bytes += row.len() + CHANGE_OVERHEAD_BYTES;
-        if self.bytes <= self.bytes_max {
-            self.changes.push(row, count);
-        }
-    }
-}
-
 impl LiveQuery {
-    /// An epoch's changes of the visible rows that pass the query's lookup and are within a bound. If they are many, their
-    /// memory is claimed before they are copied, since thousands of queries may want the same large epoch.
-    async fn select(&self, probe: &Arc<Probe>, bound: Option<&[u8]>, source: &SourceEpoch) -> Result<Selected, Halt> {
-        let Some(deferred) = &source.deferred else { return self.select_held(probe, bound, source, None).await };
-        Box::pin(async {
-            let whole = deferred.load().await.ok().flatten().ok_or(Halt::Lost)?;
-            self.select_held(probe, bound, &SourceEpoch::of(source.epoch, whole.changes.clone()), Some(whole)).await
-        })
-        .await
-    }
-
-    async fn select_part(&self, probe: &Arc<Probe>, bound: Option<&[u8]>, epoch: Epoch, part: Bytes) -> Changes {
-        self.fill(Selection::up_to(usize::MAX), probe, bound, &SourceEpoch::of(epoch, part)).await.changes
-    }
-
-    /// `loaded` has the claim for the changes, if the ring does not.
-    async fn select_held(
-        &self,
-        probe: &Arc<Probe>,
-        bound: Option<&[u8]>,
-        source: &SourceEpoch,
-        loaded: Option<Arc<Delta>>,
-    ) -> Result<Selected, Halt> {
-        let few = self.fill(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
-        if few.bytes <= UNCLAIMED_BYTES_MAX {
-            return Ok(Selected::All(few.changes, None));
-        }
-        let (bytes, mut memory) = (few.bytes, self.memory());
-        drop(few);
-        if bytes > BLAMELESS_BYTES_MAX || Box::pin(memory.resize(bytes, ROOM_WAIT_MAX)).await.is_err() {
-            let changes = source.changes.clone();
-            return Ok(Selected::TooMany(WholeEpoch { changes, selected_bytes: bytes, _loaded: loaded }));
-        }
-        let all = Selection { changes: Changes::with_capacity(bytes), ..Selection::up_to(usize::MAX) };
-        Ok(Selected::All(Box::pin(self.fill(all, probe, bound, source)).await.changes, Some(memory)))
-    }
-
-    async fn fill(
-        &self,
-        mut selection: Selection,
-        probe: &Arc<Probe>,
-        bound: Option<&[u8]>,
-        source: &SourceEpoch,
-    ) -> Selection {
-        if !self.query.finds_hidden_rows() {
-            return self.fill_unfiltered(selection, probe, bound, source).await;
-        }
-        let few = self.fill_unfiltered(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, None, source).await;
-        if few.bytes == 0 {
-            return selection;
-        }
-        let rows = if few.bytes <= UNCLAIMED_BYTES_MAX { few.changes.into_bytes() } else { source.changes.clone() };
-        let (query, probe, bound) = (self.query.clone(), probe.clone(), bound.map(<[u8]>::to_vec));
-        Box::pin(self.filtering(rows.len(), move || {
-            query.select_visible(&probe, bound.as_deref(), &rows, |row, count| selection.add(row, count));
-            selection
-        }))
-        .await
-    }
-
-    /// Runs the row filter on so many bytes of rows. It has no supervisor, whose limits would count the hidden ones.
-    async fn filtering<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-        if self.query.is_light && bytes <= INLINE_BYTES_MAX {
-            return work();
-        }
-        let _share = acquire(self.share()).await;
-        compute(usize::MAX, work).await
-    }
-
-    /// Takes what the workers found for a lookup, and gives what they would have found among the visible rows.
-    async fn without_hidden_rows(&self, lookup: &Lookup, found: Collected) -> Collected {
-        if !self.query.finds_hidden_rows() {
-            return found;
-        }
-        let (query, mut collector) = (self.query.clone(), Collector::new(lookup.clone(), self.query.layout.clone()));
-        self.filtering(found.rows.as_bytes().len(), move || {
-            query.pass_visible(
-                |offer| found.rows.iter().for_each(|(row, count)| offer(row, count)),
-                |row, count| _ = collector.add(row, count),
-            );
-            collector.finish()
-        })
-        .await
-    }
-
-    async fn fill_unfiltered(
-        &self,
-        mut selection: Selection,
-        probe: &Arc<Probe>,
-        bound: Option<&[u8]>,
-        source: &SourceEpoch,
-    ) -> Selection {
-        let (query, bytes) = (&self.query, source.changes.len());
-        let is_large = bytes > INLINE_EPOCH_BYTES_MAX;
-        let arranged = source.arrangement.as_ref().zip(probe.key());
-        if is_large && let Some((shared, key)) = arranged {
-            let arrange = || {
-                let (shared, query, rows, key) = (shared.clone(), query.clone(), source.changes.clone(), key.clone());
-                compute(bytes, move || _ = shared.cell.get_or_init(|| Arrangement::new(rows, &query.layout, &key)))
-            };
-            Box::pin(shared.filled.get_or_init(arrange)).await;
-        } else if is_large {
-            let (query, probe, bound, rows) =
-                (query.clone(), probe.clone(), bound.map(<[u8]>::to_vec), source.changes.clone());
-            let look_through = move || {
-                probe.select((&query.lookup, &query.layout), bound.as_deref(), (&rows, None), |row, n| {
-                    selection.add(row, n)
-                });
-                selection
-            };
-            let _turns = Box::pin(self.shared.live.threads.begin(self.share())).await;
-            return Box::pin(compute(bytes, look_through)).await;
-        }
-        let arrangement = arranged.map(|(shared, key)| {
-            shared.cell.get_or_init(|| Arrangement::new(source.changes.clone(), &query.layout, key))
-        });
-        probe.select((&query.lookup, &query.layout), bound, (&source.changes, arrangement), |row, n| {
-            selection.add(row, n)
-        });
-        selection
-    }
-
-    /// The source's error as the subscribers may see it. Its value may be of a row that is hidden from them.
-    fn shown(&self, error: &Arc<ViewError>) -> Arc<ViewError> {
-        if self.identity.0.row_filter.is_some() { error.without_value().into() } else { error.clone() }
-    }
-
-    /// The source's epoch `after`, without its changes, and its epochs from there up to `upto`. They are recalled if need be.
-    async fn source_epochs(
-        &self,
-        after: Epoch,
-        upto: Epoch,
-        probe: &Probe,
-    ) -> Result<(SourceEpoch, Vec<SourceEpoch>), Halt> {
-        let first = SourceEpoch::of(after, Bytes::new());
-        loop {
-            let news = {
-                let state = &mut *self.source.state();
-                if let Some(end) = state.ring.end().filter(|end| end.last < upto) {
-                    return Err(Halt::Ended(end.failure.clone()));
-                }
-                match state.ring.coverage(after) {
-                    _ if after == upto => return Ok((first, Vec::new())),
-                    Coverage::Lost => return Err(Halt::Lost),
-                    // The source has a backlog, so the workers have newer rows than its ring has changes.
-                    _ if state.ring.head() < upto => Either::Left(self.shared.visible.subscribe()),
-                    Coverage::Missing => {
-                        self.shared.recall.want_changes(&self.source, state, after);
-                        Either::Right(self.source.recalled.subscribe())
-                    }
-                    Coverage::Held => {
-                        let (mut deferred, mut from) = (BTreeMap::new(), after);
-                        while let Some(epoch) = state.ring.first_unheld(from, upto) {
-                            let part = Deferred::new(&self.shared, &self.source, state, epoch, &Filter::default());
-                            deferred.insert(epoch, part.for_live_query());
-                            from = epoch;
-                        }
-                        let (ring, arrangements) = (&state.ring, &mut state.arrangements);
-                        let mut changed = ring.held_between(after, upto).peekable();
-                        let epochs = (after.0 + 1..=upto.0).map(Epoch).map(|epoch| {
-                            let changes = changed.next_if(|(at, _)| *at == epoch).map(|(_, rows)| rows.clone());
-                            let (changes, memory) = (changes.unwrap_or_default(), &self.shared.memory.main);
-                            let arrangement =
-                                probe.key().and_then(|key| arrangements.get(key, epoch, changes.len(), memory));
-                            SourceEpoch {
-                                epoch,
-                                changes,
-                                deferred: deferred.remove(&epoch),
-                                arrangement,
-                                error: ring.error_at(epoch).map(|error| self.shown(error)),
-                                skipped_by: ring.skipped_by(epoch).cloned(),
-                            }
-                        });
-                        let error = ring.error_at(after).map(|error| self.shown(error));
-                        let first = SourceEpoch { error, skipped_by: ring.skipped_by(after).cloned(), ..first };
-                        return Ok((first, epochs.collect()));
-                    }
-                }
-            };
-            match news {
-                Either::Left(mut published) => published.changed().await.ok(),
-                Either::Right(mut recalled) => recalled.changed().await.ok(),
-            };
-        }
-    }
-
-    /// The lookup's rows, or the source's error, at some epoch from `least` on.
-    async fn read(
-        &self,
-        lookup: &Lookup,
-        mut least: Epoch,
-        on_error: OnError,
-    ) -> Result<(Epoch, Result<Collected, ViewError>), Halt> {
-        let (definition, defined_in) = &*self.identity;
-        loop {
-            let route = {
-                let state = self.source.state();
-                state.ring.end().map_or(Ok(state.route.clone()), |end| Err(Halt::Ended(end.failure.clone())))?
-            };
-            let (source, teams) = (std::slice::from_ref(&self.source), route.teams().collect::<Vec<_>>());
-            let readable = self.shared.until_readable(std::slice::from_ref(&route), least);
-            let Some(at) = self.shared.recall.unless_rerouted(source, &teams, readable).await else { continue };
-            let Ok(version) = self.shared.catalogs.newest().await else { continue };
-            // Its rows may look different by now. The subscribers plan again when they see the query end.
-            if version.catalog.defined_in(definition.source.into()) != *defined_in {
-                return Err(Halt::Ended(Failure::dropped(self.source.id)));
-            }
-            let asked = self.query.for_workers(lookup);
-            let wanted = (&*asked, &self.query.visible);
-            let find = async {
-                match self.shared.look_up(&version, definition.source, wanted, at.clone(), Some(&route), on_error).await
-                {
-                    Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
-                    Some(found) => found,
-                    None => self.shared.scan(self, route, lookup, at.epoch, on_error).await,
-                }
-            };
-            let Some(found) = self.shared.recall.unless_rerouted(source, &teams, find).await else { continue };
-            match found {
-                (epoch, Ok(found)) => return Ok((epoch, Ok(found))),
-                (epoch, Err(Unread::InError(error))) => return Ok((epoch, Err(error))),
-                (_, Err(Unread::Failed(failure))) => return Err(Halt::Ended(failure)),
-                (epoch, Err(Unread::TooOld)) => least = epoch.next(),
-            }
-        }
-    }
-
-    /// The value of `now()` at an epoch.
-    fn time_of(&self, epoch: Epoch) -> Timestamp {
-        let sealed = self.query.follows_time.then(|| self.shared.uplink.cluster().at_or_before(epoch));
-        sealed.flatten().map_or(Timestamp(0), |sealed| sealed.time)
-    }
-
     fn ended(&self, code: &str, why: &str) -> Halt {
         let message = format!("the live query \"{}\" was ended: {why}", self.identity.0.name);
         Halt::Ended(Failure::stopped(self.source.id, code, &message))

@@ -16,6 +16,8 @@ mod instance;
 mod lookups;
 mod memory;
 mod parts;
+mod selection;
+mod source;
 mod threads;
 
 use std::collections::BTreeMap;
@@ -63,9 +65,28 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(20);
 /// A live query claims the memory of its plan with that of its rows, up to this size.
 pub const PLAN_BYTES_FREE: usize = 16 * 1024;
 
-/// A [`LivePlan`] whose name begins with this is a subquery of a policy. Its rows go to [`Planner::set_members`], and
-/// never to the subscriber.
+/// A [`LivePlan`] whose name begins with this is a subquery. Its rows go to [`Planner::set_subquery_rows`], and never to the
+/// subscriber.
 pub const SUBQUERY_PREFIX: char = '\0';
+/// It begins with this if it is a list that one of her own queries joins, and otherwise it is in a policy.
+pub const LIST_PREFIX: &str = "\0list";
+
+/// What a subscriber's subqueries give at some epoch.
+#[derive(Debug, Default, PartialEq)]
+pub struct SubqueryRows {
+    pub members: Arc<freshet_plan::Members>,
+    /// By their plans.
+    pub lists: HashMap<Plan, List>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum List {
+    /// In order, and each as often as the list has it.
+    Rows(Vec<Vec<freshet_plan::Value>>),
+    /// It has more than [`freshet_plan::MEMBERS_MAX`] rows.
+    TooLong,
+    InError(Arc<freshet_protocol::results::ViewError>),
+}
 
 /// Plans one subscriber's live queries. Delivery knows neither SQL nor who may see what.
 pub trait Planner: Debug + Send + Sync {
@@ -75,8 +96,8 @@ pub trait Planner: Debug + Send + Sync {
     /// Who she is. The subscribers for whom it is the same have one share of the threads between them.
     fn reader(&self) -> String;
 
-    /// Takes the rows of her policies' subqueries for later plans, and tells whether they differ from the last.
-    fn set_members(&self, _: freshet_plan::Members) -> bool {
+    /// Takes the rows of her subqueries for later plans, and tells whether they differ from the last.
+    fn set_subquery_rows(&self, _: SubqueryRows) -> bool {
         false
     }
 

@@ -1,17 +1,20 @@
-//! Follows the subqueries of a subscriber's policies, as in `desk IN (SELECT desk FROM members WHERE name = current_user)`.
+//! Follows the subqueries of a subscriber's policies, as in `desk IN (SELECT desk FROM members WHERE name = current_user)`,
+//! and the lists that her own queries join.
 //!
-//! Each is a live query whose rows she is never sent. Her row filters have those rows as constants. Before she is taken to
-//! an epoch, the subqueries are taken there, and if their rows have changed, her views and queries are planned again.
+//! Each is a live query whose rows she is never sent. Her row filters and plans have those rows as constants. Before she is
+//! taken to an epoch, the subqueries are taken there, and if their rows have changed, her views and queries are planned again.
+//! A list may itself be under a policy with a subquery. It is then a new live query, and is read once more.
 
+use std::iter::repeat_n;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_plan::{MEMBERS_MAX, Members};
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
-use freshet_rows::value_at;
 
-use super::{Position, Step, Subscription};
-use crate::{Body, Reason};
+use super::{Followed, Position, Step, Subscription};
+use crate::{Body, LIST_PREFIX, List, Reason, SubqueryRows};
 
 pub(super) struct Subqueries {
     cursor: Subscription,
@@ -20,9 +23,21 @@ pub(super) struct Subqueries {
 }
 
 impl Subscription {
-    /// What to do instead of going on to this epoch, unless her row filters are right for it.
+    /// What to do instead of going on to this epoch, unless her row filters and plans are right for it.
     pub(super) async fn follow_subqueries(&mut self, shown: &Sealed) -> Option<Step> {
+        loop {
+            let step = self.follow_present_subqueries(shown).await;
+            let planned = self.origin.as_ref().map_or(&[][..], |origin| &origin.subqueries);
+            let is_outdated = self.subqueries.take_if(|subqueries| !subqueries.are(planned)).is_some();
+            if step.is_some() || !is_outdated {
+                return step;
+            }
+        }
+    }
+
+    async fn follow_present_subqueries(&mut self, shown: &Sealed) -> Option<Step> {
         let origin = self.origin.as_mut().filter(|_| !matches!(self.position, Position::Ended(_)))?;
+        self.subqueries.take_if(|subqueries| !subqueries.are(&origin.subqueries));
         let subqueries = self.subqueries.get_or_insert_with(|| {
             let cursor = Subscription::new(self.shared.clone(), origin.subqueries.clone(), None, None, Duration::ZERO);
             Subqueries { cursor, known_at: None }.into()
@@ -40,7 +55,7 @@ impl Subscription {
         }
         if subqueries.known_at.is_none() {
             match subqueries.read(shown).await {
-                Ok(members) => origin.set_members(members),
+                Ok(rows) => origin.set_subquery_rows(rows),
                 Err(Step::Say(_, end)) => return Some(Step::Say(self.epoch().unwrap_or(Epoch(1)), end)),
                 Err(step) => return Some(step),
             }
@@ -55,6 +70,14 @@ impl Subscription {
 }
 
 impl Subqueries {
+    fn are(&self, planned: &[Followed]) -> bool {
+        self.cursor
+            .followed
+            .iter()
+            .map(|it| Arc::as_ptr(it.output()))
+            .eq(planned.iter().map(|it| Arc::as_ptr(it.output())))
+    }
+
     /// Whether her row filters may be wrong at an epoch where a delta is cut short. The rows may have changed before it,
     /// and changed back since.
     pub(super) async fn differ_at(&mut self, epoch: Epoch) -> Result<bool, Step> {
@@ -75,25 +98,37 @@ impl Subqueries {
         }
     }
 
-    /// Their rows at an epoch. One that is in error is left out, so that its policy passes no rows.
-    async fn read(&self, at: &Sealed) -> Result<Members, Step> {
-        let snapshots = match self.cursor.snapshot_at(Epoch(1), at.clone()).await.unwrap_or(Step::Idle) {
-            Step::Say(_, Body::Snapshot { snapshots, .. }) => snapshots,
+    /// Their rows at an epoch. A policy's subquery that is in error is left out, so that the policy passes no rows.
+    async fn read(&self, at: &Sealed) -> Result<SubqueryRows, Step> {
+        let (snapshots, errors) = match self.cursor.snapshot_at(Epoch(1), at.clone()).await.unwrap_or(Step::Idle) {
+            Step::Say(_, Body::Snapshot { snapshots, errors }) => (snapshots, errors),
             // The table has been redefined, and her subscription is about to be renewed.
             Step::Say(_, Body::End(Reason::ViewDropped)) | Step::Again => return Err(Step::Idle),
             other => return Err(other),
         };
-        let mut members = Members::default();
+        let plan = |name: &str| {
+            let query = self.cursor.followed.iter().find(|it| *it.name == *name).and_then(|it| it.live.as_ref());
+            query.expect("it is one of these live queries").definition().plan.clone()
+        };
+        let (mut members, mut lists) = (Members::default(), foldhash::HashMap::default());
         for (name, mut snapshot) in snapshots {
-            let mut values = Vec::new();
-            while values.len() <= MEMBERS_MAX
+            let (mut rows, copies_max) = (Vec::new(), if name.starts_with(LIST_PREFIX) { MEMBERS_MAX + 1 } else { 1 });
+            while rows.len() <= MEMBERS_MAX
                 && let Some(batch) = snapshot.next_batch().await.map_err(|_| Step::Idle)?
             {
-                values.extend((0..batch.len()).map(|row| value_at(&batch.columns[0], row)));
+                let copies =
+                    batch.to_values().into_iter().flat_map(|(row, n)| repeat_n(row, copies_max.min(n as usize)));
+                rows.extend(copies.take(MEMBERS_MAX + 1));
             }
-            let query = self.cursor.followed.iter().find(|it| it.name == name).and_then(|it| it.live.as_ref());
-            members.insert(query.expect("it is one of these live queries").definition().plan.clone(), values);
+            if name.starts_with(LIST_PREFIX) {
+                rows.sort_unstable();
+                lists.insert(plan(&name), if rows.len() > MEMBERS_MAX { List::TooLong } else { List::Rows(rows) });
+            } else {
+                members.insert(plan(&name), rows.into_iter().map(|mut row| row.swap_remove(0)).collect());
+            }
         }
-        Ok(members)
+        let of_lists = errors.into_iter().filter(|it| it.name.starts_with(LIST_PREFIX));
+        lists.extend(of_lists.map(|it| (plan(&it.name), List::InError(it.error))));
+        Ok(SubqueryRows { members: members.into(), lists })
     }
 }

@@ -197,7 +197,8 @@ async fn read(client: Client, until: Instant, mut random: SmallRng) -> (Vec<Obse
         // Some readers draw from a few queries only, so that they share them.
         let mut draw =
             if random.random_bool(0.4) { SmallRng::seed_from_u64(random.random_range(0..3)) } else { random.clone() };
-        let queries: Vec<_> = (0..random.random_range(1..4)).map(|_| query(&mut draw)).collect();
+        let one = |_| if draw.random_bool(0.15) { join_query(&mut draw) } else { query(&mut draw) };
+        let queries: Vec<_> = (0..random.random_range(1..4)).map(one).collect();
         let every = random.random_bool(0.2).then_some(Duration::from_millis(700));
         let mut subscription = Subscription::new(client.clone(), &[""; 0]).every(every);
         for (number, (_, sql)) in queries.iter().enumerate() {

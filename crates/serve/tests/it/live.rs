@@ -40,9 +40,10 @@ async fn a_poller_gets_a_page_beside_a_view_and_resumes_on_another_gateway() {
 async fn what_a_live_query_can_not_do_is_refused_with_a_hint() {
     let cluster = Cluster::start(DDL).await;
     for query in [
-        "SELECT * FROM v JOIN t USING (id)",
-        "SELECT * FROM v a JOIN v b USING (id)",
-        "SELECT * FROM v WHERE id IN (SELECT desk FROM v)",
+        "SELECT * FROM v JOIN events ON n = id",
+        "SELECT * FROM v WHERE id IN (SELECT id FROM v JOIN t USING (id))",
+        "SELECT * FROM v WHERE id IN (SELECT desk FROM t WHERE eta > now())",
+        "SELECT id FROM v JOIN t USING (id) UNION ALL SELECT desk FROM t UNION ALL SELECT desk FROM v",
         "SELECT id FROM v UNION SELECT desk FROM v",
         "SELECT rank() OVER (ORDER BY id) FROM v",
         "SELECT * FROM events",

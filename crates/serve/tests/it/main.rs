@@ -14,6 +14,7 @@ mod ingest;
 mod instants;
 mod isolation;
 mod limits;
+mod lists;
 mod live;
 mod lost_rights;
 mod maps;

@@ -172,17 +172,7 @@ impl Binder<'_> {
         let columns = bound.columns();
         let declared = context.declared(&bound.outputs[0]).map(|it| (0, it)).into_iter().collect();
         let plan = crate::optimize::optimize(&context, bound.rel, bound.outputs)?.plan;
-        Ok(LiveSelect {
-            plan,
-            source,
-            columns,
-            declared,
-            key: None,
-            relations: vec![source.into()],
-            vacated_name: None,
-            reads_claims: false,
-            calls_functions: false,
-        })
+        Ok(LiveSelect { declared, ..LiveSelect::of_relation(plan, source, columns) })
     }
 
     /// Binds the functions that identify the reader, such as `current_user`. `None` for any other call.

@@ -1,4 +1,6 @@
-//! Plans a live query: one `SELECT` from one materialized view or keyed table.
+//! Plans a live query: one `SELECT` from one materialized view or keyed table, which may join [lists].
+
+mod lists;
 
 use std::cell::Cell;
 
@@ -8,6 +10,7 @@ use freshet_scalar::{Zone, in_time_zone};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
+pub use self::lists::LiveList;
 use crate::bind::{Binder, Parameters, with_either_typing};
 use crate::limits::on_large_stack;
 use crate::optimize::optimize_query;
@@ -18,10 +21,11 @@ use crate::{Error, Parameter, Result, Statement};
 /// A planned live query, which one subscriber has sent.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LiveSelect {
-    /// The plan reads nothing but `source`. If the optimizer finds that the result is always empty, it reads nothing at
-    /// all.
+    /// The plan reads nothing but `source` and the `lists`. If the optimizer finds that the result is always empty, it reads
+    /// nothing at all.
     pub plan: Plan,
     pub source: Source,
+    pub lists: Vec<LiveList>,
     pub columns: Vec<Column>,
     /// As [`freshet_plan::Table::declared`].
     pub declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
@@ -37,7 +41,25 @@ pub struct LiveSelect {
     pub calls_functions: bool,
 }
 
-/// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table is refused. For a
+impl LiveSelect {
+    /// One that no subscriber has written. The plan reads nothing but `source`.
+    pub fn of_relation(plan: Plan, source: Source, columns: Vec<Column>) -> LiveSelect {
+        LiveSelect {
+            plan,
+            source,
+            lists: Vec::new(),
+            columns,
+            declared: Default::default(),
+            key: None,
+            relations: vec![source.into()],
+            vacated_name: None,
+            reads_claims: false,
+            calls_functions: false,
+        }
+    }
+}
+
+/// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table, and its lists, is refused. For a
 /// subscriber who `resumes`, a name that nothing has stands for the relation that was renamed from it.
 pub fn bind_live(
     catalog: &Catalog,
@@ -63,12 +85,16 @@ pub fn bind_live(
         binder.search_path = statement.search_path.clone();
         binder.quotes_parameters = quotes_parameters;
         let bound = binder.with_settled_parameters(statement.sql(), &syntax, |binder| binder.query(query))?;
-        check_one_select(statement.sql())?;
         // The query is bound again whenever its reader resumes, and by then a cut name may mean another relation.
         if binder.mentions.iter().any(|mention| mention.is_cut) {
             return Err(refusal("a relation's cut name").hint("Write its whole name, which GET /v1/catalog lists."));
         }
-        let source = only_source(catalog, &bound.rel)?;
+        let mut sources = Vec::new();
+        let has_lists = find_sources(catalog, &bound.rel, &mut sources)?;
+        let first = *sources.first().ok_or_else(|| refusal("a SELECT that reads no view or table"))?;
+        if !has_lists {
+            check_one_select(statement.sql())?;
+        }
         let calls_functions = !binder.inlining.called.is_empty();
         let (columns, mut relations) = (bound.columns(), binder.into_reads());
         let mut visited = 0;
@@ -82,10 +108,12 @@ pub fn bind_live(
         }
         let declared = (0..).zip(&bound.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
         let optimized = optimize_query(&context, bound.rel, bound.outputs, columns.len())?;
+        let (lists, source) = lists::find(catalog, &optimized.plan)?;
         let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
         Ok(LiveSelect {
             plan: optimized.plan,
-            source,
+            source: source.unwrap_or(first),
+            lists,
             columns,
             declared,
             key: optimized.key,
@@ -128,32 +156,21 @@ pub fn named_relation(catalog: &Catalog, statement: &Statement) -> Option<String
 
 fn refusal(what: &str) -> Error {
     Error::unsupported(format_args!("{what} in a live query")).hint(
-        "A live query reads one materialized view or keyed table. Make a materialized view of this query, and subscribe to that.",
+        "A live query reads one materialized view or keyed table, and may join it to short lists from others. Make a materialized view of this query, and subscribe to that.",
     )
 }
 
 fn check_one_select(sql: &str) -> Result<()> {
     let is_select = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::SELECT);
     if tokenize(sql)?.iter().filter(|token| is_select(&token.token)).count() > 1 {
-        return Err(refusal("a subquery or a set operation"));
+        return Err(refusal("a set operation, or a subquery that is no list,"));
     }
     Ok(())
 }
 
-fn only_source(catalog: &Catalog, rel: &Rel) -> Result<Source> {
-    let mut sources = Vec::new();
-    find_sources(catalog, rel, &mut sources)?;
-    sources.dedup();
-    match sources[..] {
-        [source] => Ok(source),
-        [] => Err(refusal("a SELECT that reads no view or table")),
-        _ => Err(refusal("reading several views or tables")),
-    }
-}
-
 /// Collects the views and tables that `rel` reads. One appears several times under grouping sets, which are a union of
-/// aggregates.
-fn find_sources(catalog: &Catalog, rel: &Rel, sources: &mut Vec<Source>) -> Result<()> {
+/// aggregates. Returns whether it joins two of them.
+fn find_sources(catalog: &Catalog, rel: &Rel, sources: &mut Vec<Source>) -> Result<bool> {
     match rel.op {
         Op::View(id) => sources.push(Source::View(id)),
         Op::Table(id) if catalog.tables[&id].key.is_some() => sources.push(Source::Table(id)),
@@ -163,12 +180,12 @@ fn find_sources(catalog: &Catalog, rel: &Rel, sources: &mut Vec<Source>) -> Resu
         Op::Series { .. } => return Err(refusal("a function that returns a set")),
         _ => {}
     }
-    let mut reading_inputs = 0;
+    let (mut reading_inputs, mut has_join) = (0, false);
     for input in &rel.inputs {
         let before = sources.len();
-        find_sources(catalog, input, sources)?;
+        has_join |= find_sources(catalog, input, sources)?;
         reading_inputs += usize::from(sources.len() > before);
     }
     // `now()` is joined to the rows too, but reads nothing.
-    if matches!(rel.op, Op::Join(_)) && reading_inputs > 1 { Err(refusal("a join")) } else { Ok(()) }
+    Ok(has_join || matches!(rel.op, Op::Join(_)) && reading_inputs > 1)
 }
