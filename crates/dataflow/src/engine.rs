@@ -255,6 +255,7 @@ impl Dataflow {
                 Reply::Backlog(crate::backlog::answer(&mut lanes.lock_all(), &self.team, id, epoch, asked))
             }
             &Question::KeepChanges { view, epoch } => answer::keep_changes(&mut lanes.lock_all(), view, epoch),
+            Question::Scan { .. } => Reply::Scanned(None),
             &Question::Digests { epoch } => self.pausing(|lanes| digest::answer(lanes, epoch)),
             Question::Profile { .. } => Reply::Profile(self.pausing(|lanes| meter::profile(lanes))),
         }

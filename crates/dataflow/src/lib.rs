@@ -56,4 +56,4 @@ pub use errors::describe_error;
 pub use freshet_operators::sizes::Sizes;
 pub use one_shot::{Incremental, OneShot};
 pub use source::without_late_rows;
-pub use streamed::Streamed;
+pub use streamed::{Pipeline, Streamed};

@@ -22,10 +22,15 @@ const JOINED: TableId = TableId(u32::MAX);
 type Take<'a> = &'a mut dyn FnMut(Batch) -> Result<(), Error>;
 
 pub struct Streamed {
-    /// The input that goes through the steps, if there are any.
-    last: Option<Source>,
-    steps: Vec<Step>,
+    /// Unless there are no joins that the last input can pass through.
+    pipeline: Option<Pipeline>,
     rest: OneShot,
+}
+
+/// A plan through which one input passes batch by batch. Its first failure fails it, even where a view would go on.
+pub struct Pipeline {
+    last: Source,
+    steps: Vec<Step>,
 }
 
 enum Step {
@@ -53,34 +58,61 @@ struct HashJoin {
 impl Streamed {
     /// The rows of `last` must be fed after all others.
     pub fn new(plan: &Plan, now: Timestamp, last: Option<Source>) -> Streamed {
-        let (mut rest, mut steps) = (plan.clone(), Vec::new());
+        let (mut rest, mut pipeline) = (plan.clone(), None);
         if let Some(last) = last.filter(|last| readings(plan, *last) == 1)
             && let Some(join) = highest_join(&mut rest, last)
         {
-            add_steps(join, last, now, &mut steps);
+            pipeline = Pipeline::new(join, now, last);
             (join.op, join.inputs) = (Op::Table(JOINED), Vec::new());
         }
-        Streamed { last: last.filter(|_| !steps.is_empty()), steps, rest: OneShot::new(&rest, now) }
+        Streamed { pipeline, rest: OneShot::new(&rest, now) }
     }
 
     /// As [`OneShot::feed`].
     pub fn feed(&mut self, source: Source, rows: Batch) -> Result<(), Error> {
-        if Some(source) == self.last {
-            return rows.chunks().try_for_each(|rows| push(&mut self.steps, rows, &mut self.rest));
+        if self.pipeline.as_ref().is_none_or(|pipeline| pipeline.last != source) {
+            self.rest.feed(source, rows.clone());
+        }
+        let Streamed { pipeline: Some(pipeline), rest } = self else { return Ok(()) };
+        pipeline.feed(source, rows, &mut |joined| {
+            rest.feed(Source::Table(JOINED), joined);
+            Ok(())
+        })
+    }
+
+    /// As [`Streamed::feed`], at any time, for a relation that is read only above the joins of the last input.
+    pub fn feed_above(&mut self, source: Source, rows: Batch) {
+        self.rest.feed(source, rows);
+    }
+
+    /// As [`OneShot::finish`].
+    pub fn finish(self) -> Result<Vec<Batch>, Error> {
+        drop(self.pipeline);
+        self.rest.finish()
+    }
+}
+
+impl Pipeline {
+    /// `None` unless the plan reads `last` once, and only filters and projects its rows, and joins them by keys.
+    pub fn new(plan: &Plan, now: Timestamp, last: Source) -> Option<Pipeline> {
+        (readings(plan, last) == 1 && streams(plan, last)).then(|| {
+            let mut steps = Vec::new();
+            add_steps(plan, last, now, &mut steps);
+            Pipeline { last, steps }
+        })
+    }
+
+    /// The rows of the last input must come after all others. `take` gets the result's rows, of which some may be equal.
+    pub fn feed(&mut self, source: Source, rows: Batch, take: Take) -> Result<(), Error> {
+        if source == self.last {
+            return rows.chunks().try_for_each(|rows| push(&mut self.steps, rows, take));
         }
         for step in &mut self.steps {
             if let Step::Probe(join) = step {
                 join.building.as_mut().expect("the last input has not begun").feed(source, rows.clone());
             }
         }
-        self.rest.feed(source, rows);
         Ok(())
-    }
-
-    /// As [`OneShot::finish`].
-    pub fn finish(self) -> Result<Vec<Batch>, Error> {
-        drop(self.steps);
-        self.rest.finish()
     }
 }
 
@@ -144,7 +176,7 @@ fn add_steps(plan: &Plan, source: Source, now: Timestamp, steps: &mut Vec<Step>)
     }
 }
 
-/// Only [`Error::OF_BATCH`] is possible.
+/// In a [`Streamed`] query, only [`Error::OF_BATCH`] is possible.
 fn evaluate(program: &Program, rows: &Batch) -> Result<ArrayRef, Error> {
     let (values, failures) = program.evaluate(&rows.columns, rows.len());
     failures.into_iter().next().map_or(Ok(values), |failure| Err(failure.error))
@@ -154,15 +186,15 @@ fn evaluate_all(programs: &[Program], rows: &Batch) -> Result<Vec<ArrayRef>, Err
     programs.iter().map(|program| evaluate(program, rows)).collect()
 }
 
-fn push(steps: &mut [Step], rows: Batch, rest: &mut OneShot) -> Result<(), Error> {
+fn push(steps: &mut [Step], rows: Batch, take: Take) -> Result<(), Error> {
     freshet_limits::interruption_point();
     match steps {
-        [] => rest.feed(Source::Table(JOINED), rows),
+        [] => take(rows)?,
         [Step::Filter(predicate), later @ ..] => {
-            push(later, rows.filter(evaluate(predicate, &rows)?.as_boolean()), rest)?
+            push(later, rows.filter(evaluate(predicate, &rows)?.as_boolean()), take)?
         }
-        [Step::Project(exprs), later @ ..] => push(later, Batch::new(evaluate_all(exprs, &rows)?, rows.counts), rest)?,
-        [Step::Probe(join), later @ ..] => join.probe(&rows, &mut |joined| push(later, joined, rest))?,
+        [Step::Project(exprs), later @ ..] => push(later, Batch::new(evaluate_all(exprs, &rows)?, rows.counts), take)?,
+        [Step::Probe(join), later @ ..] => join.probe(&rows, &mut |joined| push(later, joined, take))?,
     }
     Ok(())
 }

@@ -113,7 +113,9 @@ fn access_paths(catalog: &Catalog) -> HashMap<Relation, Vec<AccessPath>> {
         match (&view.index, &view.reads[..]) {
             (None, _) => add(Relation::View(*id), Source::View(*id)),
             // An index has the columns that its table had when it was built.
-            (Some(_), [indexed]) if catalog.describe(*indexed).1.len() == view.columns.len() => {
+            (Some(_), [indexed])
+                if view.materialized.is_some() && catalog.describe(*indexed).1.len() == view.columns.len() =>
+            {
                 add(*indexed, Source::View(*id));
             }
             (Some(_), _) => {}

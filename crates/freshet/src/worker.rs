@@ -106,6 +106,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let speedometer = Speedometer::start(Arc::new(pool.clone()))?;
     let fuel = Fuel::of_thread(memory, started_threads);
     let (process, closed) = (Process::default(), ClosedEngines::default());
+    let scanner = freshet_worker::Scanner::new(started_threads.into(), freshet_scans::run_job)?;
     let (serving, watched, first_team) = (process.clone(), closed.clone(), Replica::first(&flags.pool));
     let seat = move |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
         let mut engine = Dataflow::on(&pool, replica.team.clone(), memory)
@@ -118,6 +119,7 @@ pub async fn run(flags: Flags) -> Result<()> {
             replica: replica.clone(),
             cache: Some(cache),
             process: process.clone(),
+            scanner: Some(scanner.clone()),
             ..Config::new(flags.node.name.as_str().into(), address, threads, memory)
         };
         std::io::Result::Ok((config, compute))

@@ -183,6 +183,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().resume_stranded_views());
             tasks.spawn(gateway.clone().tend_plans());
             tasks.spawn(gateway.clone().rebuild_outdated_views());
+            tasks.spawn(gateway.clone().tend_stored_indexes());
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_policies());
             tasks.spawn(gateway.clone().watch_complaints());

@@ -89,7 +89,7 @@ async fn rewrite_from<L: OldLedger>(
             Kind::History => Block::of(&old.page()?),
             // A ledger refers to state only through indexes.
             Kind::State => Block::of(&old.index()?),
-            Kind::Segment => unreachable!("batches are kept as they are"),
+            Kind::Segment | Kind::Index => unreachable!("batches are kept as they are, and no log names an index"),
         })
     };
 

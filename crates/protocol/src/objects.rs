@@ -16,9 +16,12 @@ pub enum Kind {
     State,
     /// The inputs of a run of old epochs, written by the coordinator.
     History,
+    /// One run of an index on a table with a retention. No log entry names it, and the gateways write and delete it.
+    Index,
 }
 
 impl Kind {
+    /// Those that the log names, and so those that are collected and backed up.
     pub const ALL: [Kind; 4] = [Kind::Segment, Kind::Catalog, Kind::History, Kind::State];
 
     pub fn folder(self) -> &'static str {
@@ -27,6 +30,7 @@ impl Kind {
             Kind::Catalog => "catalogs",
             Kind::State => "state",
             Kind::History => "history",
+            Kind::Index => "indexes",
         }
     }
 }

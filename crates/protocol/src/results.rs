@@ -45,7 +45,13 @@ pub enum Question {
     Backlog { id: BacklogId, epoch: Epoch, asked: BacklogQuestion },
     /// A digest of the rows at `epoch` of each view that has rows to show.
     Digests { epoch: Epoch },
+    /// Has a `freshet_scans::Job` run on these slices. It needs no state, so any worker answers, within [`SCAN_TIME_MAX`].
+    Scan { job: Bytes, inputs: Vec<crate::work::Input> },
 }
+
+/// A worker declines a [`Question::Scan`] that it has not done by then. It is well below the time after which a gateway
+/// doubts a silent connection.
+pub const SCAN_TIME_MAX: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// A gateway takes a page of up to this size as it comes. It wants to be told first of a larger one, as of a very wide row.
 pub const UNANNOUNCED_PAGE_BYTES_MAX: u64 = 4 << 20;
@@ -56,6 +62,7 @@ impl Question {
         match *self {
             Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
             Question::Profile { epoch } | Question::Keep { epoch } | Question::Digests { epoch } => epoch,
+            Question::Scan { .. } => Epoch(0),
             Question::KeepChanges { epoch, .. } | Question::Backlog { epoch, .. } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
@@ -158,6 +165,8 @@ pub enum Reply {
     Superseded,
     /// This worker's share of each digest. All members' shares add up to it, wrapping around.
     Digests(Vec<(ViewId, u64)>),
+    /// An encoded `freshet_scans::Outcome`, unless the worker leaves the slices to the gateway.
+    Scanned(Option<Bytes>),
 }
 
 /// One worker's part of the answer to one lookup.
@@ -196,7 +205,7 @@ impl Reply {
                 Shortfall::Nothing
             }
             Reply::ChangesPage { .. } | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
-            Reply::Backlog(_) | Reply::Digests(_) => Shortfall::Nothing,
+            Reply::Backlog(_) | Reply::Digests(_) | Reply::Scanned(_) => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }

@@ -286,7 +286,7 @@ impl Shared {
 
     /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
     fn write(&self, root: File, path: &str, payload: &PutPayload, demand: Demand, replaces: bool) -> io::Result<bool> {
-        let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints")];
+        let bulky = [(Kind::Segment, "batches"), (Kind::State, "checkpoints"), (Kind::Index, "indexes")];
         let (space, bytes) = (Space::of(&root)?, payload.content_length() as u64 + demand.following);
         let bulk = bulky.into_iter().find(|(kind, _)| path.starts_with(kind.folder()));
         let refusal = |what| io::Error::other(format!("No space left on device for {what}"));

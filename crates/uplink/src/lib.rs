@@ -45,7 +45,7 @@ use tokio::time::{Instant, timeout};
 
 pub use cluster::{Cluster, Placement};
 pub use contents::{Contents, Unread};
-pub use retained::RetainedSlices;
+pub use retained::{Listed, LogPosition, RetainedSlices};
 pub use room::Room;
 pub use segments::{UnstoredWrite, Upload};
 pub use time::ClusterClock;

@@ -210,6 +210,9 @@ impl Worker {
 
     /// A lookup at a finished epoch is tried beside the engine's jobs. All other questions wait for one.
     pub(crate) fn take_question(&mut self, peer: Peer, query: Query) {
+        if let Question::Scan { job, inputs } = query.question {
+            return self.take_scan((peer, query.id), job, inputs);
+        }
         if let Question::Keep { epoch } = query.question
             && self.member.as_ref().is_some_and(|member| epoch >= member.readable)
         {

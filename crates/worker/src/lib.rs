@@ -30,6 +30,7 @@ mod pipeline;
 mod questions;
 mod rates;
 mod relaying;
+mod scans;
 mod seats;
 mod shelf;
 mod speed;
@@ -54,6 +55,7 @@ pub use cache::{DiskCache, cache_folder_name};
 pub use closed_engines::ClosedEngines;
 pub use compute::{Compute, Job};
 pub use node::{Exit, run};
+pub use scans::{RunJob, Scanner};
 pub use seats::Process;
 pub use speed::Speedometer;
 pub use thread::ComputeThread;
@@ -87,6 +89,8 @@ pub struct Config {
     pub clock: freshet_net::Clock,
     /// What it shares with the other seats of its process.
     pub process: Process,
+    /// Without one, it declines all scans.
+    pub scanner: Option<Scanner>,
 }
 
 impl Config {
@@ -105,6 +109,7 @@ impl Config {
             cache: None,
             clock: freshet_net::Clock::System,
             process: Process::default(),
+            scanner: None,
         }
     }
 }

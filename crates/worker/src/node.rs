@@ -16,6 +16,7 @@ use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
 use futures::future::{BoxFuture, Fuse, FusedFuture};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
@@ -84,6 +85,8 @@ pub(crate) struct Worker {
     pub to_host: Option<Hosting>,
     pub hosting: Option<Round>,
     pub questions: Questions,
+    /// Each gives who has asked, and its outcome.
+    pub scans: FuturesUnordered<BoxFuture<'static, crate::scans::Scanned>>,
     pub courier: Courier,
     pub progress: Progress,
     pub vitals: Vitals,
@@ -176,7 +179,8 @@ async fn work(
         }
         // Framing a large result takes long if it must be swapped in. The leader's ticks must not queue behind that.
         may_frame = !has_more_to_send;
-        let Worker { network, compute, job, stages, member, loader, holdings, copies, questions, .. } = &mut worker;
+        let Worker { network, compute, job, stages, member, loader, holdings, copies, questions, scans, .. } =
+            &mut worker;
         tokio::select! {
             biased;
             () = &mut shutdown => worker.config.process.drain(),
@@ -221,6 +225,7 @@ async fn work(
             },
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
             runs = poll_fn(|cx| copies.poll_progress(cx, holdings)) => runs.into_iter().for_each(|runs| worker.cache_orders.mirror(runs)),
+            Some((asker, outcome)) = scans.next(), if !scans.is_empty() => worker.finish_scan(asker, outcome),
             () = std::future::ready(()), if has_more_to_send => may_frame = true,
         }
         worker.advance(may_frame);
@@ -295,6 +300,7 @@ impl Worker {
             to_host: None,
             hosting: None,
             questions: Questions::default(),
+            scans: FuturesUnordered::new(),
             courier: Courier::default(),
             progress: Progress::default(),
             vitals: Vitals::default(),

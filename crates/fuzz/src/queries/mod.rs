@@ -7,6 +7,7 @@ mod generate;
 mod lifetimes;
 mod marks;
 mod oracle;
+mod parts;
 mod play;
 mod scenario;
 mod shrink;

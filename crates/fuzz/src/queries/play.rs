@@ -11,12 +11,14 @@ use freshet_plan::{
     Catalog, Comparison, Expr, ExprKind, Function, JoinKind, Node, Op, Plan, Relation, Task, Type, Value,
 };
 use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Codec;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::oracle::{Expected, Oracle};
+use super::parts;
 use super::scenario::{Scenario, Step, View};
 use crate::campaign::{Tally, catch};
 use crate::cells::{self, Row};
@@ -24,6 +26,8 @@ use crate::postgres::{Refusal, Session};
 
 /// Each stop replays all epochs since the checkpoint. So a step stops only so many views one by one, and the rest together.
 const SINGLE_STOPS_MAX: usize = 8;
+/// Of each table, for the queries that are run in parts. No key keeps their joins small.
+const ROWS_IN_PARTS_MAX: usize = 24;
 
 pub(super) struct Finding {
     /// Shrinking keeps this the same.
@@ -56,7 +60,7 @@ fn found(kind: &'static str, detail: String) -> Result<(), Stop> {
 pub(super) fn play(scenario: &Scenario, session: &mut Session, tally: &mut Tally) -> anyhow::Result<Option<Finding>> {
     let oracle = Oracle::new(session, &scenario.tables)?;
     let local = Local::maybe_spilling(scenario.members, scenario.seed);
-    let mut player = Player { scenario, local, oracle, watches: BTreeMap::new(), tally };
+    let mut player = Player { scenario, local, oracle, watches: BTreeMap::new(), written: BTreeMap::new(), tally };
     match catch(|| player.run()) {
         Ok(Ok(())) => Ok(None),
         Ok(Err(Stop::Found(finding))) => Ok(Some(finding)),
@@ -71,6 +75,7 @@ struct Player<'a> {
     oracle: Oracle<'a>,
     /// The views that are compared. One that reads another has the greater id.
     watches: BTreeMap<ViewId, Watch>,
+    written: parts::Written,
     tally: &'a mut Tally,
 }
 
@@ -97,7 +102,11 @@ impl Player<'_> {
                         cell.as_ref().map_or(Ok(Value::Null), |text| freshet_scalar::parse(text, column.ty))
                     };
                     let values = rows.iter().map(|row| row.iter().zip(&declared.columns).map(value).collect());
-                    self.local.write(id, *operation, &values.collect::<Result<Vec<_>, _>>()?);
+                    let values: Vec<Vec<Value>> = values.collect::<Result<_, _>>()?;
+                    self.local.write(id, *operation, &values);
+                    let written = self.written.entry(id).or_default();
+                    let room = if *operation == Operation::Insert { ROWS_IN_PARTS_MAX - written.len() } else { 0 };
+                    written.extend(values.into_iter().take(room).map(|row| (row, 1)));
                     self.oracle.write(*table, *operation, rows)?;
                 }
                 Step::Create(views) => self.create(views)?,
@@ -115,7 +124,14 @@ impl Player<'_> {
         }
         self.seal(0)?;
         self.finish_build()?;
-        self.compare()
+        self.compare()?;
+        for view in self.watches.keys().map(|id| &self.local.catalog().views[id]) {
+            let Some(materialized) = &view.materialized else { continue };
+            if let Err(why) = parts::compare(&materialized.plan, &self.written, self.local.time(), self.tally) {
+                return found("wrong in parts", format!("{} {why}", view.name));
+            }
+        }
+        Ok(())
     }
 
     fn finish_build(&mut self) -> Result<(), Stop> {

@@ -25,6 +25,15 @@ use crate::Error;
 /// The values of so many bytes of rows are looked up in another relation. More would be too many keys for a lookup.
 const LINKED_BYTES_MAX: usize = 256 << 10;
 
+/// What has been read of a query's inputs, by their positions.
+pub(super) struct Read {
+    /// The rows of those that the workers keep, or that an index of theirs has found.
+    pub pages: Vec<(usize, Vec<Page>)>,
+    /// For each that has an index in the store, what its rows must pass to matter.
+    pub narrowed: Vec<Option<Lookup>>,
+    pub claim: Claim,
+}
+
 pub(super) struct Gathered<'a> {
     running: &'a Running,
     version: &'a Version,
@@ -101,8 +110,8 @@ impl<'a> Gathered<'a> {
         Ok(has_found)
     }
 
-    /// Reads all other inputs that the workers keep. It gives the rows of each by its position, and their memory.
-    pub async fn read_rest(mut self) -> Result<(Vec<(usize, Vec<Page>)>, Claim), Stop> {
+    /// Reads all other inputs that the workers keep.
+    pub async fn read_rest(mut self) -> Result<Read, Stop> {
         if Box::pin(self.find_listed()).await {
             self.look_up().await?;
         }
@@ -127,8 +136,11 @@ impl<'a> Gathered<'a> {
             self.pages[position] = Some(all);
             self.look_up().await?;
         }
+        let narrowed =
+            |(at, input): (usize, &Input)| (!input.stored_indexes.is_empty()).then(|| self.lookup_of(at)).transpose();
+        let narrowed = self.inputs.iter().enumerate().map(narrowed).collect::<Result<_, _>>()?;
         let read = self.pages.into_iter().enumerate().filter_map(|(position, pages)| Some((position, pages?)));
-        Ok((read.collect(), self.claim))
+        Ok(Read { pages: read.collect(), narrowed, claim: self.claim })
     }
 
     /// Computes the values that the statement lists and joins with unread inputs. Tells whether there were any.

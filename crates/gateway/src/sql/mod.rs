@@ -5,6 +5,7 @@ mod commit;
 mod copy;
 mod define;
 mod epoch;
+mod events;
 mod explain;
 mod failure;
 mod fair;
@@ -46,6 +47,7 @@ mod timed;
 mod transaction;
 mod unique;
 mod visible;
+mod whole;
 mod write;
 
 use std::collections::BTreeMap;
@@ -89,6 +91,7 @@ pub(crate) struct Limits {
     stamps: now::Stamps,
     counters: identity::Counters,
     ranges: Arc<std::sync::Mutex<ranges::Ranges>>,
+    runs: events::KnownRuns,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
     /// For changing the plans of running views.
@@ -109,6 +112,7 @@ impl Limits {
             stamps: now::Stamps::default(),
             counters: identity::Counters::default(),
             ranges: Default::default(),
+            runs: Default::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
             build_queues: Default::default(),

@@ -15,6 +15,7 @@ use freshet_protocol::work::Slice;
 use freshet_protocol::{Extent, TableId};
 use freshet_rows::lookup::{Condition, Lookup, NULL, SortColumn, Test};
 use freshet_rows::{Batch, Codec};
+use freshet_scans::{Head, ValueRange, head};
 use tokio::time::Instant;
 
 /// They take about 20 MiB.
@@ -27,17 +28,10 @@ const FIRST_ROWS_MAX: u64 = 10_000;
 /// A table's column, in the slice at some place in a block.
 type Place = (TableId, u16, Extent, u16);
 
-/// The start of a value as a key, filled up with zeros. Values that differ in it are in the same order.
-type Head = [u8; 16];
-
-fn head(key: &[u8]) -> Head {
-    std::array::from_fn(|at| key.get(at).copied().unwrap_or(0))
-}
-
 /// What a gateway has noted.
 #[derive(Default)]
 pub(super) struct Ranges {
-    known: HashMap<Place, (Head, Head)>,
+    known: HashMap<Place, ValueRange>,
     full_since: Option<Instant>,
 }
 
@@ -68,7 +62,7 @@ impl First {
         self.found.lock().expect("its holders do not panic")
     }
 
-    fn is_past(&self, (least, most): (Head, Head)) -> bool {
+    fn is_past(&self, ValueRange { least, most }: ValueRange) -> bool {
         let (found, best) = (self.found(), self.rank(least).min(self.rank(most)));
         most < head(NULL) && found.len() == self.limit && found.peek().is_some_and(|last| *last < best)
     }
@@ -94,6 +88,11 @@ impl RangeFilter {
         self.conditions.iter().map(|it| it.column).chain(self.first.iter().map(|it| it.by.column))
     }
 
+    /// Whether the rows that the query has been given decide which slices it skips.
+    pub fn goes_by_rows(&self) -> bool {
+        self.first.is_some()
+    }
+
     fn ranges(&self) -> MutexGuard<'_, Ranges> {
         self.ranges.lock().expect("its holders do not panic")
     }
@@ -105,14 +104,7 @@ impl RangeFilter {
 
     pub fn skips(&self, slice: &Slice) -> bool {
         let range = |column| self.ranges().known.get(&self.place(slice, column)?).copied();
-        let fails = |it: &Condition| match (&it.test, range(it.column)) {
-            (Test::Between { from, below }, Some((least, most))) => most < head(from) || head(below) < least,
-            (Test::OneOf(values), Some((least, most))) => {
-                values.get(values.partition_point(|it| head(it) < least)).is_none_or(|it| most < head(it))
-            }
-            _ => false,
-        };
-        self.conditions.iter().any(fails)
+        self.conditions.iter().any(|it| range(it.column).is_some_and(|range| range.fails(&it.test)))
             || self.first.as_ref().is_some_and(|first| range(first.by.column).is_some_and(|it| first.is_past(it)))
     }
 
@@ -142,24 +134,32 @@ impl RangeFilter {
         *first.found() = found;
     }
 
+    /// Where a column's range in a slice would be noted, if it is not known and there is room for it.
+    fn vacancy(&self, slice: &Slice, column: usize) -> Option<Place> {
+        let ranges = self.ranges();
+        let is_full = ranges.full_since.is_some_and(|since| since.elapsed() < FULL_TIME);
+        self.place(slice, column).filter(|it| !is_full && !ranges.known.contains_key(it))
+    }
+
+    pub fn wants_ranges_of(&self, slice: &Slice) -> bool {
+        self.columns().any(|at| self.vacancy(slice, at).is_some())
+    }
+
     pub fn note_slice(&self, slice: &Slice, types: &[Type], columns: &[ArrayRef]) {
-        for at in self.columns() {
-            let ranges = self.ranges();
-            let is_full = ranges.full_since.is_some_and(|since| since.elapsed() < FULL_TIME);
-            let Some(place) = self.place(slice, at).filter(|it| !is_full && !ranges.known.contains_key(it)) else {
-                continue;
-            };
-            drop(ranges);
-            let keys = Codec::keys(&types[at..=at]).encode(&columns[at..=at], columns[at].len());
-            let Some((least, most)) = keys.iter().min().zip(keys.iter().max()) else { continue };
-            let mut ranges = self.ranges();
-            if ranges.full_since.take_if(|since| since.elapsed() >= FULL_TIME).is_some() {
-                ranges.known.clear();
-            }
-            ranges.known.insert(place, (head(least), head(most)));
-            if ranges.known.len() >= RANGES_MAX {
-                ranges.full_since.get_or_insert_with(Instant::now);
-            }
+        self.columns().for_each(|at| self.note(slice, at, || ValueRange::of(&columns[at], types[at])));
+    }
+
+    pub fn note(&self, slice: &Slice, column: usize, range: impl FnOnce() -> Option<ValueRange>) {
+        let Some((place, range)) = self.vacancy(slice, column).and_then(|place| Some((place, range()?))) else {
+            return;
+        };
+        let mut ranges = self.ranges();
+        if ranges.full_since.take_if(|since| since.elapsed() >= FULL_TIME).is_some() {
+            ranges.known.clear();
+        }
+        ranges.known.insert(place, range);
+        if ranges.known.len() >= RANGES_MAX {
+            ranges.full_since.get_or_insert_with(Instant::now);
         }
     }
 }

@@ -7,19 +7,18 @@ use std::sync::Arc;
 
 use arrow::array::new_null_array;
 use bytes::Bytes;
-use freshet_dataflow::without_late_rows;
 use freshet_delivery::{Continuation, CutShort, Route};
 use freshet_plan::Type;
-use freshet_protocol::results::Source;
-use freshet_protocol::work::{self, Slice};
+use freshet_protocol::work::Slice;
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::lookup::Sieve;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, data_type, decode_columns};
-use freshet_uplink::{Contents, RetainedSlices};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, data_type};
+use freshet_scans::{StoredTable, rows_of_block};
+use freshet_uplink::Contents;
 
+use super::events::EventReader;
 use super::ranges::RangeFilter;
 use super::select::{Input, Stop, patiently};
-use super::snapshot::{Moment, out_of_date};
 use crate::{Error, Gateway, Result};
 
 /// Where a relation's rows are kept.
@@ -39,23 +38,32 @@ pub(super) enum Reader {
     },
     /// What is left of a read from the workers, after they have lost its epoch.
     Continued(Continuation),
-    /// The cursors are read from last to first. `is_snapshot` says that one is from a transaction's [`Moment`].
-    Store {
-        cursors: Vec<RetainedSlices>,
-        is_snapshot: bool,
-        ranges: Option<Arc<RangeFilter>>,
-    },
+    Store(Box<EventReader>),
+    Finished,
 }
 
+#[derive(Clone)]
 pub(super) struct Page {
     pub bytes: Bytes,
-    /// If it is from the store, the slice that it is, and the watermark which that was judged by when it came.
-    pub stored: Option<(Slice, Option<Timestamp>)>,
+    pub form: Form,
+}
+
+/// What a page's bytes are.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Form {
+    /// Rows from a worker, with only the sieve's columns if there is one.
+    Rows,
+    /// With the watermark that it was judged by when it came.
+    Slice(Slice, Option<Timestamp>),
+    /// A block of an index in the store, with the time up to which its rows have expired.
+    Block(Option<Timestamp>),
+    /// The result of a [`freshet_scans::Split::part`], and no rows of the relation.
+    Part,
 }
 
 impl From<Bytes> for Page {
     fn from(bytes: Bytes) -> Page {
-        Page { bytes, stored: None }
+        Page { bytes, form: Form::Rows }
     }
 }
 
@@ -65,24 +73,13 @@ pub(super) fn size_of_pages(pages: &[Page]) -> usize {
 
 impl Reader {
     pub async fn open(gateway: &Gateway, input: &Input, route: &Route, epoch: Epoch) -> Result<Reader, Stop> {
-        let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
-            let contents = gateway.uplink.among(route.teams()).contents(input.source, epoch);
-            let contents = contents.up_to(gateway.delivery.page_bytes_max());
-            let contents = contents.through(input.sieve.as_ref().map(|sieve| sieve.encode().into()));
-            return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
-        };
-        let moment: Option<&Moment> = input.moment.as_deref();
-        let mut cursors = Vec::from_iter(moment.and_then(|moment| moment.get(table)));
-        let listed = cursors.first().map(RetainedSlices::upto);
-        if listed < Some(epoch) {
-            let newer = gateway.uplink.retained_after(table, listed, epoch).await.map_err(Error::from)?;
-            let newer = newer.ok_or(Stop::TooOld)?;
-            if let Some(moment) = moment {
-                moment.offer(table, &newer);
-            }
-            cursors.push(newer);
+        if let Some(table) = input.stored_table() {
+            return Ok(Reader::Store(EventReader::open(gateway, table, input, epoch).await?.into()));
         }
-        Ok(Reader::Store { cursors, is_snapshot: listed.is_some(), ranges: input.ranges.clone() })
+        let contents = gateway.uplink.among(route.teams()).contents(input.source, epoch);
+        let contents = contents.up_to(gateway.delivery.page_bytes_max());
+        let contents = contents.through(input.sieve.as_ref().map(|sieve| sieve.encode().into()));
+        Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values })
     }
 
     /// See [`Contents::note_claimed`].
@@ -90,7 +87,7 @@ impl Reader {
         match self {
             Reader::Workers { contents, .. } => contents.note_claimed(),
             Reader::Continued(rest) => rest.note_claimed(),
-            Reader::Store { .. } => {}
+            Reader::Store(_) | Reader::Finished => {}
         }
     }
 
@@ -106,64 +103,52 @@ impl Reader {
                 let pages = patiently("the workers", rest.next()).await?.map_err(|CutShort| Stop::TooOld)?;
                 pages.map(|pages| pages.into_iter().map(Page::from).collect())
             }
-            Reader::Store { cursors, is_snapshot, ranges } => loop {
-                let Some(cursor) = cursors.last_mut() else { break None };
-                let unreadable = |error| {
-                    if *is_snapshot {
-                        return out_of_date(&format!("deleted rows that passed their retention, or else {error}"));
-                    }
-                    Error::unavailable(format!(
-                        "rows passed their table's retention while they were read, or else {error}"
-                    ))
-                };
-                let skips = |slice: &Slice| ranges.as_ref().is_some_and(|it| it.skips(slice));
-                if let Some(slices) = patiently("the store", cursor.next(&skips)).await?.map_err(unreadable)? {
-                    let page = |(bytes, it): (_, work::Input)| Page { bytes, stored: Some((it.slice, it.watermark)) };
-                    break Some(slices.into_iter().map(page).collect());
-                }
-                cursors.pop();
-            },
+            Reader::Store(events) => events.next().await?,
+            Reader::Finished => None,
         })
     }
 }
 
 pub(super) struct Decoder {
-    types: Vec<Type>,
     /// For the workers' pages. With a sieve it is that of the sieve's columns, and the others become NULL.
     codec: Codec,
     sieve: Option<Sieve>,
-    keeper: Keeper,
+    table: Option<StoredTable>,
     ranges: Option<Arc<RangeFilter>>,
 }
 
 impl Decoder {
     pub fn new(input: &Input) -> Decoder {
-        let Input { types, sieve, keeper, ranges, .. } = input;
+        let Input { types, sieve, ranges, .. } = input;
         let sent = sieve.as_ref().map(|sieve| Vec::from_iter(sieve.columns.iter().map(|column| types[*column])));
         let codec = Codec::rows(sent.as_ref().unwrap_or(types));
-        Decoder { types: types.clone(), codec, sieve: sieve.clone(), keeper: *keeper, ranges: ranges.clone() }
+        Decoder { codec, sieve: sieve.clone(), table: input.stored_table(), ranges: ranges.clone() }
     }
 
     pub fn decode(&self, pages: &[Page], mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
-        let of_workers = pages.iter().filter(|page| page.stored.is_none());
+        let of_workers = pages.iter().filter(|page| page.form == Form::Rows);
         let mut changes = of_workers.flat_map(|page| Changes::read(&page.bytes)).peekable();
         while changes.peek().is_some() {
             take(self.sieve.iter().fold(self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)), widen))?;
         }
-        let Keeper::Store { watermark_column } = self.keeper else { return Ok(()) };
+        let Some(table) = &self.table else { return Ok(()) };
         let is_tested = |at| self.ranges.iter().flat_map(|it| it.columns()).any(|it| it == at);
         let is_read = |at| self.sieve.as_ref().is_none_or(|sieve| sieve.columns.binary_search(&at).is_ok());
-        let is_wanted = |at| is_read(at) || is_tested(at) || watermark_column == Some(at);
-        for (bytes, (slice, watermark)) in pages.iter().filter_map(|page| Some((&page.bytes, page.stored?))) {
-            let columns = decode_columns(bytes.clone(), &self.types, is_wanted).map_err(Error::internal)?;
-            self.ranges.iter().for_each(|ranges| ranges.note_slice(&slice, &self.types, &columns));
-            let len = columns[0].len();
-            for rows in Batch::inserts(columns, len).chunks() {
-                let rows = match watermark_column.zip(watermark) {
-                    Some((column, watermark)) => without_late_rows(&rows, column, watermark),
-                    None => rows,
-                };
-                self.ranges.iter().for_each(|ranges| ranges.note_rows(&self.types, &rows));
+        let is_wanted = |at| is_read(at) || is_tested(at);
+        for Page { bytes, form } in pages {
+            let rows = match *form {
+                Form::Rows | Form::Part => continue,
+                Form::Slice(slice, watermark) => {
+                    let columns = table.columns(bytes.clone(), is_wanted).map_err(Error::internal)?;
+                    self.ranges.iter().for_each(|ranges| ranges.note_slice(&slice, &table.types, &columns));
+                    table.timely_rows(columns, watermark)
+                }
+                Form::Block(expired) => {
+                    rows_of_block(bytes.clone(), &table.types, is_wanted, expired).map_err(Error::internal)?
+                }
+            };
+            for rows in rows.chunks() {
+                self.ranges.iter().for_each(|ranges| ranges.note_rows(&table.types, &rows));
                 take(rows)?;
             }
         }

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, AsArray};
 use freshet_delivery::{Given, Route};
 use freshet_limits::Claim;
-use freshet_live::{EncodedRowFilter, RowFilter};
+use freshet_live::{EncodedRowFilter, RowFilter, common_lookup};
 use freshet_plan::{Counting, Expr, Op, TopN};
 use freshet_protocol::Epoch;
 use freshet_rows::{Batch, Changes};
@@ -93,11 +93,15 @@ impl Scan {
         let of_pages = row_filter.clone().filter(|_| is_paged);
         // A transaction's own rows are on no page.
         row_filter.take_if(|_| is_paged && overlay.is_none());
+        let mut reader = Reader::open(running.gateway(), input, route, epoch).await?;
+        if let Reader::Store(events) = &mut reader {
+            events.narrow(input, &common_lookup(&select.plan, input.source, &input.visible));
+        }
         Ok(Some(Scan {
             page_filter: of_pages.map(|predicate| EncodedRowFilter::new(&input.types, &predicate).into()),
             running: running.clone(),
             pages_memory: running.claim(),
-            reader: Reader::open(running.gateway(), input, route, epoch).await?,
+            reader,
             given: is_paged.then(|| Given::nothing(input.source, epoch, input.sieve.clone())),
             pages: Vec::new(),
             has_own_rows: overlay.is_some(),
@@ -148,7 +152,7 @@ impl Scan {
     }
 
     async fn own_rows(&mut self) -> Result<Option<Vec<Batch>>, Stop> {
-        self.reader = Reader::Store { cursors: Vec::new(), is_snapshot: false, ranges: None };
+        self.reader = Reader::Finished;
         if !std::mem::take(&mut self.has_own_rows) {
             return Ok(None);
         }

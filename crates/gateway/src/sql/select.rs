@@ -10,35 +10,34 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_dataflow::Streamed;
 use freshet_delivery::{Route, Version};
-use freshet_limits::Claim;
-use freshet_live::{
-    Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan, lookups_of_extremes, visible_through,
-};
+use freshet_live::{Evaluator, Query, Stall, common_lookup, is_light_plan, lookups_of_extremes, visible_through};
 use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, PublicEpoch};
 use freshet_rows::lookup::{Collected, Lookup, Sieve, Visible};
 use freshet_rows::{Batch, Codec};
-use freshet_sql::Select;
+use freshet_scans::{StoredTable, condition_on};
+use freshet_sql::{Select, at_time};
 use freshet_uplink::Unread;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::buffer::Overlays;
+use super::events::{StoredIndex, stored_indexes};
 use super::fair::Permit;
 use super::gather::Gathered;
 use super::order::sort;
 use super::ranges::RangeFilter;
-use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
+use super::reader::Keeper;
 use super::rows::announce_copies;
 use super::scan::Scan;
 use super::sieve::sieve;
 use super::snapshot::Moment;
 use super::visible::Room;
 use super::{Rows, Running};
+use crate::rest::reads_now;
 use crate::{Error, Gateway, Kind, Result};
 
 /// For a turn, for the epoch, and for each round of pages.
@@ -70,6 +69,17 @@ pub(super) struct Input {
     pub sieve: Option<Sieve>,
     /// For an append-only table that has a sieve.
     pub ranges: Option<Arc<RangeFilter>>,
+    /// For an append-only table: the query's whole condition on its rows, and its indexes in the store.
+    pub condition: Option<Expr>,
+    pub stored_indexes: Vec<StoredIndex>,
+}
+
+impl Input {
+    /// `None` unless it is an append-only table.
+    pub fn stored_table(&self) -> Option<StoredTable> {
+        let (Source::Table(id), Keeper::Store { watermark_column }) = (self.source, self.keeper) else { return None };
+        Some(StoredTable { id, types: self.types.clone(), watermark_column })
+    }
 }
 
 pub(super) enum Stop {
@@ -180,11 +190,18 @@ impl Running {
             let started = match by_lookup.transpose() {
                 Some(started) => started,
                 None => {
-                    inputs = self.with_sieves(version, inputs, &select, &overlays).await?;
                     let _turn = self.take_turn().await?;
                     at = readable().await?;
-                    let query = (select.clone(), overlays.clone());
-                    self.run_in_general(version, query, &inputs, routes, at.clone()).await
+                    let mut select = select.clone();
+                    // A condition on `now()` can then skip slices and runs, and go to the workers.
+                    if inputs.iter().any(|input| input.keeper != Keeper::Workers) && reads_now(&select.plan) {
+                        let (timeless, now) = (select, at.time);
+                        let timed = move || Ok(Select { plan: at_time(&timeless.plan, now), ..(*timeless).clone() });
+                        select = self.compute(timed).await?.into();
+                        inputs = self.inputs(version, &select.plan, &sources, moment);
+                    }
+                    inputs = self.with_sieves(version, inputs, &select, &overlays).await?;
+                    self.run_in_general(version, (select, overlays.clone()), &inputs, routes, at.clone()).await
                 }
             };
             match started {
@@ -245,6 +262,12 @@ impl Running {
                 }
                 _ => Keeper::Workers,
             };
+            let (condition, stored_indexes) = match (source, keeper) {
+                (Source::Table(id), Keeper::Store { .. }) => {
+                    (condition_on(plan, *id), stored_indexes(&version.catalog, *id))
+                }
+                _ => (None, Vec::new()),
+            };
             let hides_error_values = self.grant().hides_error_values(&version.catalog, *source);
             Input {
                 source: *source,
@@ -258,6 +281,8 @@ impl Running {
                 extremes: None,
                 sieve: None,
                 ranges: None,
+                condition,
+                stored_indexes,
             }
         };
         sources.iter().map(input).collect()
@@ -372,57 +397,6 @@ impl Running {
     ) -> Result<Option<Collected>, Stop> {
         let found = patiently("the workers", self.gateway().delivery.look_up(version, source, wanted, at)).await?;
         found.transpose().map_err(|unread| Stop::of(unread, self.grant().hides_error_values(&version.catalog, source)))
-    }
-
-    /// `read` has the rows of the inputs that the workers keep or that an index has found, by their positions.
-    async fn run_whole(
-        &self,
-        (select, overlays): (Arc<Select>, Overlays),
-        (mut read, claim): (Vec<(usize, Vec<Page>)>, Claim),
-        inputs: &[Input],
-        routes: &[Route],
-        at: Sealed,
-    ) -> Result<Rows, Stop> {
-        let mut retained = Vec::new();
-        for (position, input) in inputs.iter().enumerate().filter(|(at, _)| read.iter().all(|it| it.0 != *at)) {
-            retained.push((position, Reader::open(self.gateway(), input, &routes[position], at.epoch).await?));
-        }
-        read.sort_by_key(|(_, pages)| size_of_pages(pages));
-        let last = retained.last().map(|(position, _)| *position).or(read.last().map(|(position, _)| *position));
-        let last = last.map(|position| inputs[position].source).filter(|_| overlays.is_empty());
-        let (more, mut arrivals) = mpsc::channel(1);
-        let read_retained = async move {
-            for (position, mut reader) in retained {
-                while let Some(pages) = reader.next().await? {
-                    _ = more.send(Some((position, pages))).await;
-                }
-            }
-            _ = more.send(None).await;
-            Ok::<_, Stop>(())
-        };
-        let feeds: Vec<_> = inputs.iter().map(|it| (it.source, Decoder::new(it), it.row_filter.clone())).collect();
-        let run = move || {
-            let (mut query, mut read) = (Streamed::new(&select.plan, at.time, last), read.into_iter());
-            let mut next = || read.next().map(Some).or_else(|| arrivals.blocking_recv());
-            while let Some((position, pages)) = next().ok_or_else(|| Error::unavailable("the query was abandoned"))? {
-                let (source, decoder, row_filter) = &feeds[position];
-                let row_filter = row_filter.as_ref().map(RowFilter::new);
-                decoder.decode(&pages, |batch| {
-                    let batch = overlays.get(source).iter().fold(batch, |batch, overlay| overlay.remaining(batch));
-                    Ok(query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)))?)
-                })?;
-            }
-            for (source, overlay) in &overlays {
-                let row_filter = feeds.iter().find(|feed| feed.0 == *source).and_then(|feed| feed.2.as_ref());
-                let row_filter = row_filter.map(RowFilter::new);
-                for batch in overlay.rows() {
-                    query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)))?;
-                }
-            }
-            Ok(sorted_rows(&select, query.finish()?, at.epoch))
-        };
-        let ((), rows) = tokio::try_join!(biased; read_retained, async { Ok(self.compute(run).await?) })?;
-        Ok(rows.claiming(claim))
     }
 }
 

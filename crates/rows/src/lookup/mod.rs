@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use collector::{Collected, Collector};
 pub use index::{IndexLayout, Place};
-pub use range::IndexRange;
+pub use range::{IndexRange, Span};
 pub use sieve::{Sieve, SievedPage};
 pub use spatial::{Area, Extent, Measure, Origin};
 pub use visible::Visible;

@@ -22,7 +22,25 @@ pub struct IndexRange {
 
 /// The entries from the first bytes on, and below the second. `None` is above all entries.
 #[derive(Clone, PartialEq)]
-struct Span(Vec<u8>, Option<Vec<u8>>);
+pub struct Span(pub Vec<u8>, pub Option<Vec<u8>>);
+
+/// A lookup with more combinations of listed values reads all that is between those of its last list.
+const SPANS_MAX: usize = 65_536;
+
+impl Lookup {
+    /// Where its rows are among entries that are sorted by these columns. The spans are in order, and apart.
+    pub fn spans(&self, mut columns: &[usize]) -> Vec<Span> {
+        let mut prefixes = vec![Vec::new()];
+        while let Some(values) = columns.first().and_then(|column| self.values(*column))
+            && prefixes.len() * values.len() <= SPANS_MAX
+        {
+            prefixes = prefixes.iter().flat_map(|it| values.iter().map(|value| [&it[..], value].concat())).collect();
+            columns = &columns[1..];
+        }
+        let spans = prefixes.iter().map(|prefix| Span::of(&self.conditions, prefix, columns));
+        spans.filter(|span| !span.is_empty()).collect()
+    }
+}
 
 impl IndexRange {
     /// The ranges within the entries that begin with `prefix`, which has `fixed` columns. `rest` are the columns after it.

@@ -20,6 +20,13 @@ use tokio::net::TcpListener;
 const SECRET: [u8; 32] = [7; 32];
 const MEMORY: u64 = 1 << 30;
 
+/// How many scans the workers of all clusters have answered.
+pub static SCANS: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+
+fn counted_job(job: &[u8], slices: Vec<(bytes::Bytes, freshet_protocol::work::Input)>) -> Option<bytes::Bytes> {
+    freshet_scans::run_job(job, slices).inspect(|_| _ = SCANS.fetch_add(1, std::sync::atomic::Ordering::Relaxed))
+}
+
 pub struct Cluster {
     backend: Arc<InMemory>,
     pub gateways: Vec<SocketAddr>,
@@ -63,7 +70,8 @@ impl Cluster {
         };
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;
-            let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
+            let mut config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
+            config.scanner = Some(freshet_worker::Scanner::new(1, counted_job).unwrap());
             let compute = compute();
             let worker = tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
             cluster.workers.push(worker.abort_handle());

@@ -32,6 +32,7 @@ mod reads;
 mod resting;
 mod retained;
 mod row_security;
+mod scans;
 mod schemas;
 mod sessions;
 mod sql;

@@ -72,6 +72,6 @@ async fn ranges_and_indexes_of_events_change_no_answer() {
     link.run("INSERT INTO indexed (truck) VALUES (11), (11)").await;
     link.gets("SELECT truck FROM indexed WHERE truck = 11", "11 11").await;
     link.gets("TRUNCATE indexed; SELECT count(*) FROM indexed WHERE truck = 11", "0").await;
-    link.gets("CREATE INDEX ON plain (truck)", "0A000").await;
-    link.gets("ALTER TABLE indexed SET (retention = '1 day')", "0A000").await;
+    link.run("INSERT INTO indexed (truck) VALUES (11); ALTER TABLE indexed SET (retention = '1 day')").await;
+    link.gets("SELECT truck FROM indexed WHERE truck = 11", "11").await;
 }

@@ -450,6 +450,7 @@ impl Engine for Model {
             | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }
+            Question::Scan { .. } => Reply::Scanned(None),
             Question::Digests { .. } => Reply::Digests(Vec::new()),
             Question::SmallViews { ref views, epoch } => Reply::small_views(views, epoch, |page| self.answer(page)),
             Question::Contents { source, epoch, from, .. } => {

@@ -253,10 +253,7 @@ impl Definer<'_> {
             table.key.is_none() || table.retention.is_none(),
             "a table with a primary key can't have a retention",
         )?;
-        let is_its_index = |view: &freshet_plan::View| view.index.is_some() && view.reads == [Relation::Table(id)];
-        if table.retention.is_some() && self.catalog.views.values().any(is_its_index) {
-            return Err(super::index::outlives_retention());
-        }
+        let has_new_retention = table.retention != self.catalog.tables[&id].retention;
         let has_same_version = table.version_column == self.catalog.tables[&id].version_column;
         crate::error::refuse(!has_same_version, "giving a table a version_column after CREATE TABLE")?;
         super::version_column::check(&table)?;
@@ -270,6 +267,11 @@ impl Definer<'_> {
             // may now have expired, or if its keys were not checked.
             table.alterations.version = self.catalog.version;
         }
-        Ok(self.catalog.tables.insert(id, table).as_ref() != self.catalog.tables.get(&id))
+        let has_changed = self.catalog.tables.insert(id, table).as_ref() != self.catalog.tables.get(&id);
+        // An index moves to the store, or there has rows that a shorter retention has taken from the table meanwhile.
+        for index in self.indexes_of(id).into_iter().filter(|_| has_new_retention) {
+            self.make_again(index)?;
+        }
+        Ok(has_changed)
     }
 }

@@ -1,4 +1,6 @@
 //! `CREATE INDEX`. An index is a materialized view with all rows and columns of one relation; see [`View::index`].
+//!
+//! One on a table with a retention is not materialized, since a view would keep the expired rows. The gateways keep it in the store.
 
 use freshet_plan::{Definition, Materialized, Op, Plan, Relation, View, qualified_name};
 use freshet_rows::lookup::is_comparable;
@@ -38,7 +40,6 @@ impl Definer<'_> {
         let missing = || Condition::UNDEFINED_TABLE.error(format!("relation \"{on}\" does not exist"));
         let relation = *self.names.get(on).ok_or_else(missing)?;
         let (op, columns, pools) = match relation {
-            Relation::Table(id) if self.catalog.tables[&id].retention.is_some() => return Err(outlives_retention()),
             Relation::Table(id) => (Op::Table(id), self.catalog.tables[&id].columns.clone(), Vec::new()),
             Relation::View(id)
                 if let View { materialized: Some(view), index: None, columns, .. } = &self.catalog.views[&id] =>
@@ -58,6 +59,7 @@ impl Definer<'_> {
             }
         }
         let plan = Plan { op, inputs: Vec::new(), types: columns.iter().map(|column| column.ty).collect() };
+        let is_stored = matches!(relation, Relation::Table(id) if self.catalog.tables[&id].retention.is_some());
         Ok(View {
             name,
             definition: Definition {
@@ -69,7 +71,7 @@ impl Definer<'_> {
             columns,
             reads: vec![relation],
             created: self.catalog.version,
-            materialized: Some(Materialized {
+            materialized: (!is_stored).then(|| Materialized {
                 plan: plan.into(),
                 key: None,
                 pools,
@@ -86,11 +88,4 @@ impl Definer<'_> {
         let mut names = labels.map(|label| qualified_name(schema, &derived_name(on, &columns.join("_"), &label)));
         names.find(|name| self.claim(name).is_ok()).expect("there are more numbers than names")
     }
-}
-
-/// An index would keep the rows that its table no longer has.
-pub(super) fn outlives_retention() -> Error {
-    Error::unsupported("an index on a table with a retention").hint(
-        "A query skips the batches that are outside its range of time. Or index a materialized view of the table.",
-    )
 }
