@@ -56,6 +56,9 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "width_bucket"(x: Float8, from: Float8, to: Float8, count: Int4) -> Int4 = float_bucket(x, from, to, count)?;
     partial "width_bucket"(x: VarNumeric, from: VarNumeric, to: VarNumeric, count: Int4) -> Int4 = decimal_bucket(&x, &from, &to, count)?;
 
+    // The buckets of `approx_percentile`.
+    total "round to bits"(x: Float8, bits: Int4) -> Float8 = round_to_bits(x, bits);
+
     // Fails if a scalar subquery returns more than one row. Its argument is the subquery's number of rows.
     partial "single_row"(rows: Int8) -> Bool = Code::Cardinality.unless(rows <= 1, MANY_ROWS).map(|()| true)?;
 };
@@ -125,4 +128,11 @@ fn decimal_bucket(x: &BigDecimal, from: &BigDecimal, to: &BigDecimal, count: i32
     }
     let before = offset.times(&BigDecimal::integer(count)).divide_whole(&width)?;
     i32::narrow(before.nearest_integer().min(count.into()) + 1)
+}
+
+/// The nearest number with only so many binary digits after its first. It is off by at most `2^-(bits + 1)` of itself.
+fn round_to_bits(x: f64, bits: i32) -> f64 {
+    let unit = 1_u64 << (52 - bits.clamp(0, 52));
+    let rounded = f64::from_bits(x.to_bits().wrapping_add(unit / 2) & !(unit - 1));
+    if x.is_normal() && rounded.is_finite() { rounded } else { x }
 }

@@ -56,7 +56,9 @@ const OF_PAIRS: &[&str] = &[
 const COLLECTING: &[&str] =
     &["array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg", "string_agg"];
 /// The ordered-set aggregates, which are written with `WITHIN GROUP`.
-const WITHIN_GROUP: &[&str] = &["mode", "percentile_cont", "percentile_disc"];
+const WITHIN_GROUP: &[&str] = &["approx_percentile", "mode", "percentile_cont", "percentile_disc"];
+/// The relative error of `approx_percentile`, unless its call gives one.
+const PERCENTILE_ERROR: f64 = 0.01;
 
 /// The names of all aggregate functions.
 pub fn aggregate_names() -> impl Iterator<Item = &'static str> {
@@ -117,6 +119,14 @@ impl Binder<'_> {
             keys => keys.iter().map(|key| sort_key(self.context, self.expr(&key.expr)?, key)).collect::<Result<_>>()?,
         };
         Ok((call.filter.map(|filter| self.condition(filter)).transpose()?, order))
+    }
+
+    fn fraction(&mut self, written: &ast::Expr, what: &str) -> Result<f64> {
+        match self.constant(written, Type::Float8, what)? {
+            Value::Float(bits) if (0.0..=1.0).contains(&f64::from_bits(bits)) => Ok(f64::from_bits(bits)),
+            Value::Null if matches!(self.parameters, super::Parameters::Inferred(_)) => Ok(0.0),
+            _ => Err(Condition::INVALID_PARAMETER.error(format!("{what} must be between 0 and 1"))),
+        }
     }
 
     fn separator(&mut self, written: &ast::Expr) -> Result<String> {
@@ -230,17 +240,28 @@ impl Binder<'_> {
             }
             ("percentile_cont" | "percentile_disc", [fraction]) if order.len() == 1 => {
                 let (key, continuous) = (&order[0], name == "percentile_cont");
-                let fraction = match self.constant(fraction, Type::Float8, "a percentile")? {
-                    Value::Float(bits) if (0.0..=1.0).contains(&f64::from_bits(bits)) => bits,
-                    Value::Null if matches!(self.parameters, super::Parameters::Inferred(_)) => 0,
-                    _ => return Err(Condition::INVALID_PARAMETER.error("a percentile must be between 0 and 1")),
-                };
+                let fraction = self.fraction(fraction, "a percentile")?.to_bits();
                 refuse(continuous && unranked(&key.expr).is_some(), "percentile_cont of an enum")?;
                 let is_interpolated = continuous && key.expr.ty != Type::Interval;
                 let arg = if is_interpolated { coerce(key.expr.clone(), Type::Float8)? } else { key.expr.clone() };
                 vec![exprs::aggregate(
                     AggregateFunction::Percentile { fraction, continuous, descending: key.descending },
                     arg,
+                )]
+            }
+            ("approx_percentile", [fraction, error @ ..]) if order.len() == 1 && error.len() <= 1 => {
+                let (fraction, descending) = (self.fraction(fraction, "a percentile")?.to_bits(), order[0].descending);
+                let error =
+                    error.first().map_or(Ok(PERCENTILE_ERROR), |error| self.fraction(error, "a relative error"))?;
+                let bits = (0..52).find(|bits| 0.5_f64.powi(bits + 1) <= error).unwrap_or(52);
+                let args = vec![
+                    coerce(order[0].expr.clone(), Type::Float8)?,
+                    Expr::literal(Value::Int(bits.into()), Type::Int4),
+                ];
+                let bucket = Expr::call(freshet_plan::Function::Named("round to bits".into()), args, Type::Float8);
+                vec![exprs::aggregate(
+                    AggregateFunction::Percentile { fraction, continuous: false, descending },
+                    bucket,
                 )]
             }
             ("min" | "max", [arg]) => vec![of_one(name, self.context.ranked(self.expr(arg)?))?],
