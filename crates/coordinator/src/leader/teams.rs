@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::Leader;
 use super::workers::Crew;
 use crate::log::{Ledger, Record, ReplicaRecord, Seal};
-use crate::seal::{EPOCH_LAG_MAX, Laggard, Restraint, pacing};
+use crate::seal::{EPOCH_LAG_MAX, Laggard, Restraint, pacing, shows_events_of};
 
 /// A team without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
@@ -113,7 +113,8 @@ impl Leader {
             // Its steps only have to be in the log, from which the team computes them when it can.
             let is_stuck =
                 first.steering.shown.suspension.is_some() || admission.standstill(now) > AWAITED_BUILD_STALL_MAX;
-            let holds_up_screens = || ledger.builds.keys().any(|other| ledger.shows_events_of(other, &crew.id.team));
+            let holds_up_screens =
+                || ledger.builds.keys().any(|other| shows_events_of(&ledger.team_rules, other, &crew.id.team));
             let paces = ledger.paces_build() && !(is_stuck && holds_up_screens());
             builder.observe(now, if paces { admission.computed() } else { ledger.sealed().epoch });
             builder.note_checkpoint(if paces { ledger.checkpoint.epoch } else { ledger.sealed().epoch });

@@ -308,13 +308,6 @@ impl Ledger {
         PoolSettings { backpressure: settings.backpressure && !team.is_fork() || team.always_holds_back(), ..settings }
     }
 
-    /// Whether a team computes a view that a team of another pool has for a sink of events. It must not end a build before
-    /// that one does, or it would show epochs that the sink can never get.
-    pub fn shows_events_of(&self, team: &TeamId, keeper: &TeamId) -> bool {
-        let rules = self.rules_of(team).zip(self.rules_of(keeper)).filter(|_| team.pool() != keeper.pool());
-        rules.is_some_and(|(own, keepers)| keepers.outlasting.iter().any(|view| own.views.contains(view)))
-    }
-
     pub fn has_views(&self, team: &TeamId) -> bool {
         self.rules_of(team).is_some_and(|rules| !rules.views.is_empty())
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{BuildChange, BuildChanges};
+use freshet_protocol::gateway::{BuildChange, BuildChanges, TeamRules};
 use freshet_protocol::kept::{Kept, Restore, Resumed};
 use freshet_protocol::work::{BuildStep, Input, Replayed};
 use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, TeamId, Timestamp, VNODES, ViewId, Vnode};
@@ -34,6 +34,14 @@ const RESTORED_VNODES_PER_WORKER_MIN: u64 = 8;
 /// A step of a split or a merge also has this much of the lender's state for each worker, which takes it some milliseconds.
 /// Otherwise a team whose epochs are slow for another reason would take minutes to copy a small state.
 const LENT_BYTES_PER_WORKER_MIN: u64 = 2 << 20;
+
+/// Whether a team computes a view that a team of another pool has for a sink of events. It must not end a build before
+/// that one does, or it would show epochs that the sink can never get.
+pub fn shows_events_of(rules: &[TeamRules], team: &TeamId, keeper: &TeamId) -> bool {
+    let of = |team: &TeamId| rules.iter().find(|rules| rules.name == *team);
+    let both = of(team).zip(of(keeper)).filter(|_| team.pool() != keeper.pool());
+    both.is_some_and(|(own, keepers)| keepers.outlasting.iter().any(|view| own.views.contains(view)))
+}
 
 /// The builder of each team.
 #[derive(Default)]
@@ -104,12 +112,14 @@ impl Builders {
         ledger.keep.iter().filter(|kept| build.restoring.contains(&kept.id)).map(size).sum()
     }
 
-    /// The next step of each build, and the build after it.
+    /// The next step of each build, and the build after it. The `rules` are those of the step's epoch: the ledger's know neither
+    /// a view that it creates nor a fork that it adopts.
     pub fn steps(
         &mut self,
         now: Instant,
         ledger: &Ledger,
         builds: BTreeMap<TeamId, Build>,
+        rules: &[TeamRules],
         may_feed: bool,
     ) -> BTreeMap<TeamId, (BuildStep, Build)> {
         let mut steps = BTreeMap::new();
@@ -132,7 +142,7 @@ impl Builders {
         let unfinished = Vec::from_iter(unfinished.map(|(team, (step, _))| (team.clone(), step.version)));
         for (team, (step, build)) in &mut steps {
             let mut others = unfinished.iter().filter(|(_, version)| *version == build.version);
-            step.last &= !others.any(|(other, _)| build.ends_with_others || ledger.shows_events_of(team, other));
+            step.last &= !others.any(|(other, _)| build.ends_with_others || shows_events_of(rules, team, other));
         }
         steps
     }
@@ -506,7 +516,7 @@ mod tests {
             builders.of(&team).start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[], &Resumed::default());
         for (seconds, may_feed, standstill) in [(0, false, 0), (70, false, 70), (80, true, 0)] {
             let now = now + Duration::from_secs(seconds);
-            builders.steps(now, &ledger, [(team.clone(), build.clone())].into(), may_feed);
+            builders.steps(now, &ledger, [(team.clone(), build.clone())].into(), &[], may_feed);
             assert_eq!(builders.standstill(now, &team).as_secs(), standstill);
         }
     }

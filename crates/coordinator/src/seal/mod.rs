@@ -37,6 +37,7 @@ pub use admission::{Admission, Restraint};
 #[cfg(test)]
 pub use build::Builder;
 use build::Builders;
+pub use build::shows_events_of;
 use caught_up::CaughtUpTables;
 use conflicts::{Locks, Writes};
 pub use epoch_costs::{Activity, EpochCosts};
@@ -371,8 +372,9 @@ impl Sealer {
             .iter()
             .flatten()
             .any(|rules| ledger.tables.get(&rules.id).is_some_and(|table| table.rules.retention != rules.retention));
+        let rules = teams.as_deref().unwrap_or(&ledger.team_rules);
         // The ledger does not have a new retention yet, and a build must go by one retention throughout.
-        let builds = self.builders.steps(now, ledger, builds, !changes_retention);
+        let builds = self.builders.steps(now, ledger, builds, rules, !changes_retention);
         let work = Work {
             epoch,
             renumbered_from: None,

@@ -592,3 +592,36 @@ fn a_write_in_the_same_epoch_as_a_session_s_own_does_not_pass_for_its_own() {
     assert_eq!(last_of_others(&[Some(7)]), [3, 3, 0]);
     assert_eq!(last_of_others(&[Some(7), Some(8)]), [5, 5, 0]);
 }
+
+/// The epoch that brings a catalog is the first in which its views, or its forks, have a step.
+#[test]
+fn no_pool_ends_a_build_before_that_of_a_sink_even_in_the_catalogs_first_epoch() {
+    for has_sink in [false, true] {
+        let (mut bench, keeper) = (Bench::new(), freshet_protocol::team::Replica::first("keeper"));
+        let records = vec![Record::Replica(keeper.clone(), crate::log::ReplicaRecord::Opened(Vec::new()))];
+        bench.ledger.apply(&Entry { term: Term(1), leader: "c".into(), nonce: 0, follows: None, records });
+        bench.seal(Timestamp(0));
+        let views = || [freshet_protocol::ViewId(1)].into_iter().collect();
+        let shower = freshet_protocol::gateway::TeamRules { views: views(), ..Default::default() };
+        let mut teams = vec![shower.clone(), shower];
+        teams[1].name = keeper.team.clone();
+        teams[1].outlasting = if has_sink { views() } else { Default::default() };
+        let (replay, scan, whole, resumed) = Default::default();
+        let start = BuildChange::Start { replay, scan, whole, resumed };
+        let by_team = teams.iter().map(|team| (team.name.clone(), start.clone())).collect();
+        let change = CatalogChange {
+            base: bench.ledger.sealed().catalog.version,
+            extent: Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 },
+            tables: Vec::new(),
+            new_expiries: Vec::new(),
+            builds: BuildChanges { by_team, end_together: false },
+            teams,
+            batch: None,
+        };
+        bench.sealer.builders.of(&keeper.team).short_of_memory = true;
+        bench.sealer.alter((Peer::Accepted(0), 0), change);
+        bench.seal(Timestamp(0));
+        assert!(bench.ledger.builds.contains_key(&keeper.team));
+        assert_eq!(bench.ledger.builds.contains_key(&TeamId::default()), has_sink);
+    }
+}
