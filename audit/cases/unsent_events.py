@@ -1,5 +1,6 @@
 """Events that a sink does not get to send. CONTROL=1 leaves each trigger out."""
 
+import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -227,6 +228,28 @@ def smaller_pool_cannot_build_sinks_view():
         awaits_replay(c)
         enlarge_and_go_on(c, "a1")
         return ids_sent(hook) != [50, 1, 2, 3], evidence(c, hook)
+
+
+@bug
+def read_of_forked_view_awaits_dead_pool():
+    """A view is in two pools, and one is dead. A query and a new subscriber wait for an epoch that gets the view forked off in the
+    other. That one says that the view has left it, so the query goes on waiting for the dead one."""
+    def sees_a_row():
+        deadline = time.time() + 50
+        for message in c.subscribe({"views": "alerts"}, timeout=50):
+            if "[12]" in json.dumps(message) or time.time() > deadline:
+                return time.time() <= deadline
+
+    with Cluster(workers=1) as c, ThreadPoolExecutor() as threads:
+        add_pools(c)
+        c.run(f"CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW alerts WITH (pool = 'a, b') AS {SLOW}")
+        CONTROL or c.kill("a1")
+        c.run("INSERT INTO t SELECT generate_series(1, 12), 20000")
+        query = threads.submit(c.sql, "SELECT count(*) FROM alerts", timeout=50)
+        screen = threads.submit(sees_a_row)
+        assert until(lambda: "forking costly views off team=b/" in c.log("c1"), 40)
+        (status, reply), has_seen = query.result(), screen.result()
+        return reply.get("rows") != [[12]] or not has_seen, f"the query got {status}: {reply}; the screen got rows: {has_seen}"
 
 
 @bug

@@ -226,7 +226,13 @@ impl Cluster {
         self.status()?.teams.iter().find(|status| status.name == *team).map(|status| status.computed_epoch)
     }
 
-    /// The same of one replica. `None` unless it is open. A twin B must also have caught up once.
+    /// Whether a team has workers that have come as far as this epoch.
+    pub(crate) fn can_answer(&self, team: &TeamId, epoch: Epoch) -> bool {
+        let status = self.status().into_iter().flat_map(|status| &status.teams).find(|status| status.name == *team);
+        status.is_some_and(|it| it.state != ClusterState::Unavailable && it.computed_epoch >= epoch)
+    }
+
+    /// As [`Cluster::computed_epoch`], of one replica. `None` unless it is open. A twin B must also have caught up once.
     pub fn computed_by(&self, replica: &Replica) -> Option<Epoch> {
         let team = self.status()?.teams.iter().find(|status| status.name == replica.team)?;
         match (team.twins.get(replica.twin as usize), replica.twin) {

@@ -41,7 +41,7 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use cluster::{Cluster, Placement};
 pub use contents::{Contents, Unread};
@@ -60,7 +60,7 @@ const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
 /// A paged read stays with the team that gave its first pages. If another team could serve it, it waits only this long.
 const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
 
-/// When one team no longer has an epoch, the others get this long to do better.
+/// When one team no longer has an epoch or a view, the others get this long to do better.
 const TOO_OLD_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// The same for the other twin of a team, which rarely has more.
@@ -430,16 +430,28 @@ impl Uplink {
             matches!(question, Question::Contents { .. } | Question::SmallViews { .. } | Question::Lookups { .. });
         let has_answer = |team: &&TeamId| !(is_for_rows && self.cluster().has_skipped(team, question.epoch()));
         let (question, audience, mut asked) = (&question, &audience, FuturesUnordered::new());
-        for team in self.teams.iter().filter(has_answer) {
+        let teams = Vec::from_iter(self.teams.iter().filter(has_answer));
+        for &team in &teams {
             asked.push(async move { (team.clone(), self.ask_twins(team, question, audience).await) });
         }
-        let mut lacking = Vec::new();
+        let mut lacking: Vec<(Shortfall, (TeamId, Answers))> = Vec::new();
         loop {
-            // The caller can do without what is too old, so that is not worth waiting for a team that may be dead.
-            let is_too_old = lacking.iter().any(|(shortfall, _)| *shortfall == Shortfall::TooOld);
-            let next = match is_too_old {
-                true => timeout(TOO_OLD_WAIT_MAX, asked.next()).await.ok().flatten(),
-                false => asked.next().await,
+            let has_said = |shortfall| lacking.iter().any(|(said, _)| *said == shortfall);
+            // The view may have left for a team that was not asked. The caller finds that one when it begins again.
+            let may_have_left = is_for_rows && has_said(Shortfall::Elsewhere);
+            let awaited = || teams.iter().filter(|team| lacking.iter().all(|(_, (it, _))| it != **team));
+            let are_unable = |cluster: &Cluster| !awaited().any(|team| cluster.can_answer(team, question.epoch()));
+            // The caller can also do without what is too old. Neither is worth waiting for a team that may be dead.
+            let given_up = async {
+                if !has_said(Shortfall::TooOld) {
+                    self.until(|cluster| (may_have_left && are_unable(cluster)).then_some(())).await;
+                }
+                sleep(TOO_OLD_WAIT_MAX).await;
+            };
+            let next = tokio::select! {
+                biased;
+                next = asked.next() => next,
+                () = given_up => None,
             };
             let Some((team, answers)) = next else { break };
             match answers.shortfall() {
