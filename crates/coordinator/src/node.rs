@@ -163,7 +163,7 @@ impl Node {
                                let has_work = |it: &Collector| !leader.is_resting() || !it.is_done_with(leader.ledger());
                                if let Some(collector) = collector.take_if(|it| now >= collect_at && has_work(it)) {
                                    collect_began = now;
-                                   collecting.set(collect(collector, leader.ledger().clone()).fuse());
+                                   collecting.set(collect(collector, leader.ledger_for_collector()).fuse());
                                }
                                if now >= compact_at && (!leader.is_resting() || leader.wants_last_page(now) || leader.wants_short_log()) {
                                    compact_at = now + collect_interval;

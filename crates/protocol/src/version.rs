@@ -51,7 +51,10 @@ pub fn revision(format: Format) -> &'static str {
 
 /// A value as it is stored: the [`FORMAT`], and then the value.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(&(FORMAT, value)).expect("stored values are plain data")
+    // A buffer that grows leaves as much again behind it, and a snapshot can be a good part of a coordinator's memory.
+    let size = postcard::serialize_with_flavor(&(FORMAT, value), postcard::ser_flavors::Size::default());
+    let encoded = size.and_then(|size| postcard::to_extend(&(FORMAT, value), Vec::with_capacity(size)));
+    encoded.expect("stored values are plain data")
 }
 
 /// Reads what [`encode`] gave.

@@ -175,6 +175,14 @@ impl Leader {
         &self.ledger
     }
 
+    /// A copy without the producers, which refer to no object and can be most of a ledger.
+    pub fn ledger_for_collector(&mut self) -> Ledger {
+        let (producers, hashes) = (std::mem::take(&mut self.ledger.producers), std::mem::take(&mut self.ledger.hashes));
+        let copy = self.ledger.clone();
+        (self.ledger.producers, self.ledger.hashes) = (producers, hashes);
+        copy
+    }
+
     pub fn into_ledger(self) -> Ledger {
         self.ledger
     }
