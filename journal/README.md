@@ -1156,3 +1156,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5520](5520-a-review-of-relays.md) A review of relays
 - [5481](5481-what-else-sat-on-one-vnode.md) What else sat on one vnode, or cost as much as its state
 - [5420](5420-cheaper-barriers-and-not-fewer.md) Cheaper barriers, and not fewer
+- [5391](5391-which-guesses-bind-on-300-cores.md) Which of the guesses bind on 300 cores
+- [5392](5392-two-faults-behind-one-flaky-case.md) Two faults behind one flaky case
