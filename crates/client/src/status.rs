@@ -204,6 +204,8 @@ pub struct PoolStatus {
     pub visible_epoch: Epoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,
+    /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
+    pub rebalances: Vec<Rebalance>,
     /// The fields that this client does not know.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,

@@ -108,10 +108,13 @@ fn describe(status: &Status) -> Result<()> {
         print(format_args!("at epoch {}, {}", decision.epoch, decision.reason))?;
     }
 
-    if status.rebalances.is_empty() {
+    let mut rebalances =
+        Vec::from_iter(status.pools.iter().flat_map(|pool| &pool.rebalances).chain(&status.rebalances));
+    if rebalances.is_empty() {
         return Ok(());
     }
-    let rebalances = status.rebalances.iter().rev().take(REBALANCES_SHOWN).map(|rebalance| {
+    rebalances.sort_by_key(|rebalance| rebalance.epoch);
+    let rebalances = rebalances.into_iter().rev().take(REBALANCES_SHOWN).map(|rebalance| {
         vec![
             rebalance.cause.clone(),
             rebalance.worker.clone(),

@@ -66,7 +66,8 @@ impl Status {
             let of_twins =
                 team.twins.iter_mut().flat_map(|twin| [&mut twin.computed_epoch, &mut twin.checkpoint_epoch]);
             let of_plan = team.plan.iter_mut().flat_map(|plan| &mut plan.decisions).map(|it| &mut it.epoch);
-            of_twins.chain(of_plan).chain([
+            let of_rebalances = team.rebalances.iter_mut().map(|rebalance| &mut rebalance.epoch);
+            of_twins.chain(of_plan).chain(of_rebalances).chain([
                 &mut team.visible_epoch,
                 &mut team.computed_epoch,
                 &mut team.checkpoint_epoch,

@@ -229,7 +229,7 @@ impl Cluster {
     /// Whether a team has workers that have come as far as this epoch.
     pub(crate) fn can_answer(&self, team: &TeamId, epoch: Epoch) -> bool {
         let status = self.status().into_iter().flat_map(|status| &status.teams).find(|status| status.name == *team);
-        status.is_some_and(|it| it.state != ClusterState::Unavailable && it.computed_epoch >= epoch)
+        status.is_some_and(|it| it.workers > 0 && it.state != ClusterState::Unavailable && it.computed_epoch >= epoch)
     }
 
     /// As [`Cluster::computed_epoch`], of one replica. `None` unless it is open. A twin B must also have caught up once.

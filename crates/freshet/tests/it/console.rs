@@ -57,6 +57,15 @@ async fn names_texts_plans_and_results_are_shown_as_they_are() {
 }
 
 #[tokio::test]
+async fn another_pool_a_long_list_and_a_phone_hide_nothing() {
+    let (_directory, mut cluster) = cluster(|layout| Layout { workers: 1, ..layout }).await;
+    let aside = [(); 2].map(|()| cluster.add_to_pool("side").unwrap());
+    cluster.settle().await.unwrap();
+    let [first, second] = aside.map(|name| cluster.process_id(&name).unwrap().to_string());
+    browse("hidden.cjs", [cluster.client().gateways()[0].authority().to_string(), first, second]);
+}
+
+#[tokio::test]
 async fn a_fork_a_dead_pool_and_a_lost_coordinator_are_named() {
     let (_directory, mut cluster) = cluster(|layout| Layout { workers: 1, coordinators: 1, ..layout }).await;
     let aside = cluster.add_to_pool("side").unwrap();

@@ -28,6 +28,9 @@ export const cluster = {
   marks: [],
 };
 
+/** Those of all pools, oldest first. */
+export const rebalancesOf = (status) => [status, ...status.pools].flatMap((it) => it.rebalances).sort((a, b) => a.epoch - b.epoch);
+
 const get = (path) => json(path, { signal: AbortSignal.timeout(ANSWER_WAIT_MS) });
 
 export async function watchCluster(changed) {
@@ -68,8 +71,8 @@ function follower(path, take) {
 
 function record(status, at) {
   const name = ({ epoch, cause, worker }) => `${epoch} ${cause} ${worker}`;
-  const known = new Set((cluster.status ?? status).rebalances.map(name));
-  const news = status.rebalances.filter((rebalance) => !known.has(name(rebalance)));
+  const known = new Set(rebalancesOf(cluster.status ?? status).map(name));
+  const news = rebalancesOf(status).filter((rebalance) => !known.has(name(rebalance)));
   const rows = status.ingested_rows;
   const before = cluster.samples.findLast((sample) => sample.at <= at - RATE_WINDOW_MS);
   const rate = before && before.rows > 0 ? Math.max(0, ((rows - before.rows) * 1000) / (at - before.at)) : null;

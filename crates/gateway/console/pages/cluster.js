@@ -1,6 +1,6 @@
 // The operator's page: how fresh the results are, where the time goes, and who does the work.
 
-import { cluster } from "../lib/cluster.js";
+import { cluster, rebalancesOf } from "../lib/cluster.js";
 import { LAG_MS_MAX, STAGES, diagnose, toneOf } from "../lib/diagnosis.js";
 import { bar, card, h, patch } from "../lib/dom.js";
 import { bytes, cores, duration, grouped, percent } from "../lib/format.js";
@@ -44,12 +44,14 @@ function delays(status) {
     line(name, bar(timings[field] / longest, duration(timings[field]), timings[field] > LAG_MS_MAX / 2 ? "bad" : ""));
   const stopped = stops.map(({ name, kind, message }) => `The ${kind} ${name} has been stopped: ${message}.`);
   const failing = status.failing_views.map(({ name, error }) => `${name} is in error: ${error.message}.`);
-  const diagnosis = diagnose(status);
+  const paused = status.sinks.filter(({ state }) => state === "paused").map(({ name }) => `The sink ${name} is paused.`);
+  const [diagnosis, troubles] = [diagnose(status), [...problems, ...stopped, ...failing]];
   return card(
     "Where the time goes",
     h("span.faint", "the longest, lately"),
-    diagnosis ? h("p.warn.toned", diagnosis) : h("p.good.toned", "Nothing holds the results back."),
-    [...problems, ...stopped, ...failing].map((problem) => h("p.bad.toned", problem)),
+    diagnosis ? h("p.warn.toned", diagnosis) : troubles.length === 0 && h("p.good.toned", "Nothing holds the results back."),
+    troubles.map((problem) => h("p.bad.toned", problem)),
+    paused.map((text) => h("p.warn.toned", text)),
     h(
       "table",
       STAGES.map(stage),
@@ -177,7 +179,6 @@ function misses({ view_misses }, names) {
 }
 
 function rebalances(status) {
-  const all = [status, ...status.pools].flatMap((it) => it.rebalances).sort((a, b) => a.epoch - b.epoch);
   const row = ({ epoch, cause, worker, vnodes_moved, bytes_moved, duration_ms }) =>
     h(
       "tr",
@@ -188,6 +189,6 @@ function rebalances(status) {
   return card(
     "Rebalances",
     h("span.faint", "newest first"),
-    h("table", all.slice(-LIST_ROWS).reverse().map(row)),
+    h("table", rebalancesOf(status).slice(-LIST_ROWS).reverse().map(row)),
   );
 }

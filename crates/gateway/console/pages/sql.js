@@ -83,7 +83,9 @@ function answer(reply, sql, ms, created) {
   const watch = created && h("p", h("a", { href: viewLink(created) }, `Watch ${created} change`));
   const late = reply.late_rows && `${grouped(reply.late_rows)} of the rows were behind the watermark, and are only in the table of late rows.`;
   const setting = /(^|;)\s*set\s/i.test(sql.replace(/--.*/g, "")) && "A SET holds only for the statements that are run together with it.";
-  const remarks = [late, setting, ...(reply.notices ?? [])].filter(Boolean).map((remark) => h("p", remark));
+  const writes = reply.written > 0 || /(^|;)\s*(insert|update|delete)\s[^;]*;?\s*$/i.test(sql);
+  const written = "written" in reply && writes && `Rows written: ${grouped(reply.written)}.`;
+  const remarks = [written, late, setting, ...(reply.notices ?? [])].filter(Boolean).map((remark) => h("p", remark));
   if (reply.columns.length === 0) return card("Done", when, ...remarks, watch);
   const kind = reply.columns[0].name === "QUERY PLAN" ? "text" : "";
   const rows = h(`div.scroll.tall.${kind}`, table(reply, { limit: RESULT_ROWS }));

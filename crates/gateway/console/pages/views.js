@@ -11,6 +11,8 @@ import { howMany, measureOf, table } from "../parts/table.js";
 
 const LIST_ROWS = 200;
 const TABLE_ROWS = 200;
+/** So many of the costliest views are always in the list. */
+const LEADERS = 20;
 
 export const viewLink = (name) => `#/views/${encodeURIComponent(name)}`;
 
@@ -23,10 +25,14 @@ list.onscroll = () => (scrolled = list.scrollTop);
 export function viewsPage({ argument: name, signal }) {
   const count = h("span.faint");
   const view = name ? liveView(name, signal) : null;
+  let isNew = true;
 
-  // Sorted only when the catalog or the search changes: a list that follows the costs could not be clicked.
+  // A list that followed the costs could not be clicked, so it is sorted only when it would be wrong otherwise.
   function matches(costs) {
-    if (listed?.catalog !== cluster.catalog || listed.words !== search.value) {
+    const leaders = new Set([...costs.keys()].slice(0, LEADERS));
+    const lacksLeader = listed?.views.slice(LIST_ROWS).some(({ id }) => leaders.has(id));
+    const isOutdone = listed?.views.some(({ id }) => costs.get(id) > 2 * (costs.get(listed.views[0].id) ?? 0));
+    if (listed?.catalog !== cluster.catalog || listed.words !== search.value || lacksLeader || isOutdone) {
       const words = search.value.toLowerCase();
       const has = (it) => it.materialized && `${it.name} ${it.sql}`.toLowerCase().includes(words);
       const order = (a, b) => (costs.get(b.id) ?? 0) - (costs.get(a.id) ?? 0) || byName(a.name, b.name);
@@ -49,6 +55,9 @@ export function viewsPage({ argument: name, signal }) {
     patch(list, views.slice(0, LIST_ROWS).map(link));
     if (list.scrollTop === 0) list.scrollTop = scrolled;
     view?.draw();
+    // On a narrow screen it lies under the list.
+    if (view && isNew && view.element.getBoundingClientRect().top > innerHeight / 2) view.element.scrollIntoView();
+    isNew = false;
   }
 
   search.oninput = draw;
@@ -138,10 +147,11 @@ function liveView(name, signal) {
 
 /** The view's operators with their rows, CPU time and state. It is fetched on request, since every worker has to answer. */
 function planCard(presentName) {
-  const plan = h("pre.scroll", { id: "plan" });
+  const plan = h("pre.scroll.unwrapped", { id: "plan" });
   let definition;
   async function analyze() {
     const asked = definition;
+    patch(plan, "Waiting for the view's workers…");
     const reply = runSql(`EXPLAIN ANALYZE MATERIALIZED VIEW ${quoted(presentName())}`);
     const text = await reply.then(({ rows }) => rows.join("\n"), (error) => error.message);
     if (!asked || asked === definition) patch(plan, text);

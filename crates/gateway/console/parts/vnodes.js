@@ -42,11 +42,11 @@ export function vnodeMap() {
       const [isFirst, isLingering] = [owners.length !== cluster.owners.length, performance.now() < movedAt + LINGER_MS];
       owners = cluster.owners;
       side = Math.ceil(Math.sqrt(owners.length));
-      patch(title, `${grouped(owners.length)} vnodes`);
       [from, to] = [isLingering ? from : to, places(owners)];
       if (isFirst) from = to;
       else [moved, movedAt] = [changes, performance.now()];
     }
+    if (owners.length > 0) patch(title, `${grouped(owners.length)} vnodes`, cluster.status.pools.length > 1 && " of the pool default");
     const owned = pointed && `${pointed} owns ${grouped(owners.filter((owner) => owner === pointed).length)}`;
     patch(caption, owned || (moved > 0 ? `${grouped(moved)} moved in the last rebalance` : "coloured by worker"));
     paint();
@@ -70,7 +70,7 @@ export function vnodeMap() {
     cancelAnimationFrame(frame);
     if (time < 1) frame = requestAnimationFrame(paint);
   }
-  return { element: card("4,096 vnodes", caption, canvas), draw, point };
+  return { element: card(title, caption, canvas), draw, point };
 }
 
 /** For each vnode, its cell. */

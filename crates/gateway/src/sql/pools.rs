@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChanges, Sealed, TeamRules};
-use freshet_protocol::status::{ClusterState, Status, TeamStatus, Usage, WorkerState, WorkerStatus};
+use freshet_protocol::status::{Status, TeamStatus, Usage, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, TeamId, ViewId};
 use freshet_sharing::{Resumable, Unplannable, unadopted_forks};
 use freshet_uplink::Cluster;
@@ -428,8 +428,7 @@ fn will_never_show(status: Option<&Status>, newest: &Sealed, team: &TeamId, vers
 
 /// Whether a team has had its views stopped at its `max_lag`, and has had no worker since.
 fn is_given_up(status: &Status, team: &TeamId) -> bool {
-    let has_begun_again =
-        |it: &TeamStatus| it.name == *team && it.state == ClusterState::Starting && !it.view_stops.is_empty();
+    let has_begun_again = |it: &TeamStatus| it.name == *team && it.workers == 0 && !it.view_stops.is_empty();
     status.teams.iter().any(has_begun_again)
         && status.workers.iter().all(|worker| *worker.pool != *team.pool() || worker.state == WorkerState::Down)
 }

@@ -40,6 +40,9 @@ impl Leader {
         } else if let Some(suspension) = &steering.shown.suspension {
             let why = format!("since the present ones fail in an epoch with {}", suspension.code);
             (ClusterState::Starting, format!("larger workers in the pool {}, {why}", crew.id.team.pool()))
+        } else if members.workers.is_empty() && !members.stopped.is_empty() && is_deserted() {
+            // It has begun again for its `max_lag`, and is no less dead for that.
+            (ClusterState::Unavailable, a_worker())
         } else if members.workers.is_empty() {
             (ClusterState::Starting, a_worker())
         } else if catch_up.is_some_and(|it| it.is_first) {

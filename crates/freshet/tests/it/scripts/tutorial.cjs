@@ -7,12 +7,25 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { launch } = require("./browser.cjs");
 const { startProxy } = require("./proxy.cjs");
 
-async function logIn(browser, name) {
+async function open(browser) {
   const page = await (await browser.newContext()).newPage();
   page.setDefaultTimeout(90_000);
   // The provider's form asks for a font from the internet.
   await page.route(/^https:/, (route) => route.abort());
   await page.goto(process.argv[2]);
+  return page;
+}
+
+async function aCancelledLoginCanBeTriedAgain(browser) {
+  const page = await open(browser);
+  await page.getByRole("link", { name: "Cancel" }).click();
+  await page.locator("h1", { hasText: "The login failed" }).waitFor();
+  await page.reload({ waitUntil: "commit" });
+  await page.locator("[name=login]").waitFor();
+}
+
+async function logIn(browser, name) {
+  const page = await open(browser);
   await page.locator("[name=login]").fill(name);
   await page.locator("[name=password]").fill("any");
   await page.getByRole("button", { name: "Sign-in" }).click();
@@ -114,6 +127,7 @@ launch().then(async (browser) => {
     await shows(ann, "51 shipments are 3050 minutes late", "Oslo", ten(82, -2));
     await ann.locator("select").selectOption("By number");
     await shows(ann, "51 shipments are 3050 minutes late", "Oslo", ten(22, 2));
+    await aCancelledLoginCanBeTriedAgain(browser);
     await tenTabsStayLive(bob);
     await troubleIsShownAndPasses(ann, proxy);
     await anExpiredTokenIsReplaced(browser, proxy);
