@@ -53,6 +53,8 @@ pub struct Dataflow {
     lane_state_bytes: u64,
     /// As [`Engine::share_memory`].
     memory_share: f64,
+    /// By lane, while a save goes on.
+    captures: Vec<Option<Capture>>,
     hotspot: Option<Hotspot>,
 }
 
@@ -88,6 +90,7 @@ impl Dataflow {
             meter: Meter::default(),
             lane_state_bytes: u64::MAX,
             memory_share: 1.0,
+            captures: Vec::new(),
             hotspot: None,
         }
     }
@@ -200,9 +203,23 @@ impl Dataflow {
         self.stages.lanes.iter().for_each(|mut lane| lane.set_catalog(self.catalog.decoded.clone()));
     }
 
-    /// Runs a task other than a stage on every lane, as soon as no other is in that lane. Stages go on in the rest. While memory
-    /// is swapped the lanes go one after another, since they would otherwise evict each other's pages.
     fn each<T: Send + 'static>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Send + Sync + 'static) -> Vec<T> {
+        self.each_of((0..self.stages.lanes.len()).collect(), task)
+    }
+
+    /// The numbers of some lanes.
+    fn lanes_where(&self, holds: impl Fn(&Lane) -> bool) -> Vec<usize> {
+        self.stages.lanes.iter().enumerate().filter(|(_, lane)| holds(lane)).map(|(index, _)| index).collect()
+    }
+
+    /// Runs a task other than a stage on these lanes, as soon as no other is in that lane. That wait costs more than most such tasks
+    /// do, so no lane is asked without need. While memory is swapped the lanes go one after another, since they would otherwise evict
+    /// each other's pages.
+    fn each_of<T: Send + 'static>(
+        &mut self,
+        lanes: Vec<usize>,
+        task: impl Fn(usize, &mut Lane) -> T + Send + Sync + 'static,
+    ) -> Vec<T> {
         let (stages, task) = (self.stages.clone(), Arc::new(task));
         let task_of = |index| {
             let (stages, task, (sender, outcome)) = (stages.clone(), task.clone(), channel());
@@ -214,13 +231,28 @@ impl Dataflow {
             (Task { urgency, need: Need::Lane(index), work: Box::new(work) }, outcome)
         };
         let (is_swapping, mut results) = (stages.settings.lock().is_swapping, Vec::new());
-        let all = Vec::from_iter(0..stages.lanes.len());
-        for lanes in all.chunks(if is_swapping() { 1 } else { all.len() }) {
+        for lanes in lanes.chunks(if is_swapping() { 1 } else { usize::MAX }) {
             let (tasks, outcomes): (Vec<_>, Vec<_>) = lanes.iter().copied().map(task_of).unzip();
             stages.crew.add(tasks);
             results.extend(outcomes.iter().map(|outcome| self.stages.crew.wait_for(outcome)));
         }
         results.into_iter().map(|result| result.unwrap_or_else(|panic| resume_unwind(panic))).collect()
+    }
+
+    /// The result of a save, once all lanes have finished theirs.
+    fn join_captures(&mut self) -> Option<Capture> {
+        if self.captures.iter().any(Option::is_none) {
+            return None;
+        }
+        let mut all = Capture::default();
+        for capture in self.captures.drain(..).flatten() {
+            all.sections.extend(capture.sections);
+            all.flushed.extend(capture.flushed);
+            all.jobs.extend(capture.jobs);
+            all.job_bytes += capture.job_bytes;
+            all.journal_bytes += capture.journal_bytes;
+        }
+        Some(all)
     }
 
     /// Runs a task on all lanes at once, while no other task runs.
@@ -294,6 +326,7 @@ impl Engine for Dataflow {
             limits.note_delayed(open);
         }
         self.stages.restart(&layout);
+        self.captures.clear();
         let (lanes, keep) = (self.stages.lanes.len(), keep.to_vec());
         self.each(move |index, lane| lane.restart(layout.clone(), (index, lanes), &keep));
     }
@@ -339,23 +372,20 @@ impl Engine for Dataflow {
 
     fn begin_save(&mut self, after: Step, upto: Step, whole: &[Vnode], is_moving: bool) -> Option<Capture> {
         let whole = whole.to_vec();
-        self.each(move |_, lane| lane.begin_save(after, upto, &whole, is_moving));
-        self.continue_save()
+        let begin = move |_, lane: &mut Lane| {
+            lane.begin_save(after, upto, &whole, is_moving);
+            lane.continue_save()
+        };
+        self.captures = self.each(begin);
+        self.join_captures()
     }
 
     fn continue_save(&mut self) -> Option<Capture> {
-        if self.each(|_, lane| lane.continue_save()).contains(&false) {
-            return None;
+        let unfinished = Vec::from_iter((0..self.captures.len()).filter(|lane| self.captures[*lane].is_none()));
+        for (lane, capture) in self.each_of(unfinished, |index, lane| (index, lane.continue_save())) {
+            self.captures[lane] = capture;
         }
-        let mut all = Capture::default();
-        for capture in self.each(|_, lane| lane.finish_save()) {
-            all.sections.extend(capture.sections);
-            all.flushed.extend(capture.flushed);
-            all.jobs.extend(capture.jobs);
-            all.job_bytes += capture.job_bytes;
-            all.journal_bytes += capture.journal_bytes;
-        }
-        Some(all)
+        self.join_captures()
     }
 
     fn summation(&self) -> Option<freshet_protocol::engine::Summation> {
@@ -364,7 +394,8 @@ impl Engine for Dataflow {
 
     fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {
         let sparse = sparse.clone();
-        self.each(move |_, lane| lane.plan_merges(&sparse)).into_iter().flatten().collect()
+        let spilled = self.lanes_where(|lane| lane.state.has_spilled());
+        self.each_of(spilled, move |_, lane| lane.plan_merges(&sparse)).into_iter().flatten().collect()
     }
 
     fn adopt(&mut self, checkpoint: Step, changes: &[RunChange]) {
@@ -387,7 +418,9 @@ impl Engine for Dataflow {
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
         let (lanes, loads) = (self.stages.lanes.len(), loads.to_vec());
         let threads = loading::threads_for_each(lanes);
-        let outcomes = self.each(move |index, lane| {
+        let addressed =
+            (0..self.stages.lanes.len()).filter(|index| loads.iter().any(|it| is_for_lane(it, *index, lanes)));
+        let outcomes = self.each_of(addressed.collect(), move |index, lane| {
             lane.load(&Vec::from_iter(loads.iter().filter(|load| is_for_lane(load, index, lanes))), threads)
         });
         outcomes.into_iter().collect()

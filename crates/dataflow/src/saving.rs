@@ -45,15 +45,16 @@ impl Lane {
         self.saving = Some(Saving { state, history: self.begin_history(after, upto, &whole), portion_bytes });
     }
 
-    /// Copies a portion, and returns whether the save can be finished.
-    pub fn continue_save(&mut self) -> bool {
+    /// Copies a portion, and gives the result after the last.
+    pub fn continue_save(&mut self) -> Option<Capture> {
         let is_dropped = self.dropped_views();
         let Saving { state, history, portion_bytes } = self.saving.as_mut().expect("a save has begun");
-        self.state.continue_save(state, *portion_bytes)
-            && self.history.continue_save(&mut history.1, &is_dropped, *portion_bytes)
+        let is_copied = self.state.continue_save(state, *portion_bytes)
+            && self.history.continue_save(&mut history.1, &is_dropped, *portion_bytes);
+        is_copied.then(|| self.finish_save())
     }
 
-    pub fn finish_save(&mut self) -> Capture {
+    fn finish_save(&mut self) -> Capture {
         let Saving { state, history, .. } = self.saving.take().expect("a save has begun");
         let capture = self.state.finish_save(state);
         let sections = self.add_history(capture.sections, history);

@@ -17,7 +17,7 @@ use crate::member::Member;
 use crate::node::Worker;
 use crate::pipeline::Runnable;
 
-/// No stage starts beside a job that has taken this long. An engine whose own thread is stuck must not look as if it got on.
+/// No epoch begins beside a job that has taken this long. An engine whose own thread is stuck must not look as if it got on.
 const JOB_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// A stage that has ended, with when and for which generation it was started.
@@ -66,9 +66,7 @@ impl Worker {
 
     /// Starts those that need no job.
     pub(crate) fn start_stages(&mut self) {
-        if self.job.is_some() && self.job_began.elapsed() > JOB_TIME_MAX {
-            return;
-        }
+        let may_begin = self.job.is_none() || self.job_began.elapsed() <= JOB_TIME_MAX;
         let Worker { compute, member, stages, generation, .. } = self;
         let member = member.as_mut().filter(|member| member.is_running() && member.fault.is_none());
         let Some((engine, Member { pipeline, exchange, held_stages, needs_pause, .. })) =
@@ -78,7 +76,9 @@ impl Worker {
         };
         while let Some(runnable) = pipeline.next(exchange, *needs_pause) {
             match runnable {
-                Runnable::Begin(part, fetched) if fetched.catalog.is_none() && engine.can_begin(&part.work) => {
+                Runnable::Begin(part, fetched)
+                    if may_begin && fetched.catalog.is_none() && engine.can_begin(&part.work) =>
+                {
                     let end = stages.add(*generation, part.step.epoch, Stage(0));
                     engine.begin(part.work, part.step, fetched.slices, end);
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::JoinHandle;
+use std::thread::{JoinHandle, ThreadId};
 use std::time::{Duration, Instant};
 
 use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
@@ -62,8 +62,8 @@ pub struct ComputeThread {
     speed: Speed,
     process_cpu: Duration,
     since: Instant,
-    /// The CPU times of the calling thread and of the process, at the last call of [`Compute::take_time_run`].
-    ran: (Duration, Duration),
+    /// The calling thread with its CPU time, and that of the process, at the last call of [`Compute::take_time_run`].
+    ran: (Option<(ThreadId, Duration)>, Duration),
     cores: u32,
     /// Waiting for its reads is no sign of a slow processor, and would hit the successors of a lost worker first.
     cache: Option<Arc<DiskCache>>,
@@ -167,8 +167,10 @@ impl Compute for ComputeThread {
     }
 
     fn take_time_run(&mut self) -> Duration {
-        let (thread, process) = std::mem::replace(&mut self.ran, (thread_cpu_time(), process_cpu_time()));
-        self.ran.0.saturating_sub(thread).max((self.ran.1 - process) / self.cores)
+        let (id, of_thread, of_process) = (std::thread::current().id(), thread_cpu_time(), process_cpu_time());
+        let (thread, process) = std::mem::replace(&mut self.ran, (Some((id, of_thread)), of_process));
+        let on_thread = thread.filter(|(earlier, _)| *earlier == id).map(|(_, before)| of_thread - before);
+        on_thread.unwrap_or_default().max((of_process - process) / self.cores)
     }
 
     fn stopped_share(&self) -> f32 {

@@ -35,15 +35,20 @@ pub struct Place {
 /// What a running task has claimed.
 pub struct Ticket {
     pub need: Need,
-    /// It has gone ahead of a more urgent one that waits for its whole lane.
+    entry: Entry,
+}
+
+/// How a task has come into its lane.
+#[derive(Clone, Copy, PartialEq)]
+struct Entry {
+    place: Place,
+    /// It has gone ahead of a more urgent one that waits for the whole lane.
     has_passed: bool,
 }
 
 #[derive(Clone, Default)]
 struct Claims {
-    tasks: usize,
-    /// Those of the tasks that [have passed](Ticket::has_passed) another.
-    passers: usize,
+    tasks: Vec<Entry>,
     is_whole: bool,
     taken: Vec<bool>,
     /// The tasks that wait for the whole lane.
@@ -59,9 +64,14 @@ impl Claims {
         self.wanted_by.first().is_some_and(|(urgency, _)| *urgency < place.urgency)
     }
 
-    /// A task that waits for the whole lane keeps less urgent ones out. But brief ones may pass while it has to wait anyway.
+    /// A task that waits for the whole lane keeps less urgent ones out, unless they are more urgent than one that it waits for anyway.
+    /// Those that have passed it let only brief ones follow, so it gets its turn.
     fn lets_in(&self, place: Place) -> bool {
-        !self.is_wanted_before(place) || !place.is_long && self.tasks > self.passers
+        let outranks = |it: &Entry| match place.is_long {
+            true => !it.has_passed && place.urgency.epoch < it.place.urgency.epoch,
+            false => !it.has_passed || it.place.is_long,
+        };
+        !self.is_wanted_before(place) || self.tasks.iter().any(outranks)
     }
 }
 
@@ -90,7 +100,7 @@ impl<T> Board<T> {
         match need {
             Need::Nothing => true,
             Need::Part(lane, claims) => self.lanes[*lane].are_free(claims),
-            Need::Lane(lane) => self.lanes[*lane].tasks == 0,
+            Need::Lane(lane) => self.lanes[*lane].tasks.is_empty(),
         }
     }
 
@@ -114,7 +124,7 @@ impl<T> Board<T> {
             self.lanes[lane].wanted_by.remove(&(place.urgency, place.serial));
         }
         let has_passed = matches!(need, Need::Part(lane, _) if self.lanes[lane].is_wanted_before(place));
-        let ticket = Ticket { need, has_passed };
+        let ticket = Ticket { need, entry: Entry { place, has_passed } };
         self.mark(&ticket, true);
         (ticket, task)
     }
@@ -128,11 +138,11 @@ impl<T> Board<T> {
         self.mark(ticket, false);
     }
 
-    fn mark(&mut self, Ticket { need, has_passed }: &Ticket, is_taken: bool) {
+    fn mark(&mut self, Ticket { need, entry }: &Ticket, is_taken: bool) {
         let (Need::Part(lane, _) | Need::Lane(lane)) = need else { return };
-        let (lane, change) = (&mut self.lanes[*lane], if is_taken { 1 } else { -1 });
-        lane.tasks = lane.tasks.strict_add_signed(change);
-        lane.passers = lane.passers.strict_add_signed(change * isize::from(*has_passed));
+        let lane = &mut self.lanes[*lane];
+        lane.tasks.retain(|it| it != entry);
+        lane.tasks.extend(is_taken.then_some(entry));
         let Need::Part(_, claims) = need else {
             lane.is_whole = is_taken;
             return;
@@ -180,17 +190,21 @@ mod tests {
     }
 
     #[test]
-    fn brief_tasks_pass_one_that_needs_a_whole_lane_only_while_it_waits_anyway() {
+    fn urgent_tasks_pass_one_that_needs_a_whole_lane_only_while_it_waits_anyway() {
         let mut board = Board::new(1);
-        board.add(place(true, 9), Need::Part(0, vec![1]), 9);
-        let (long, _) = take_all(&mut board);
+        let add = |board: &mut Board<u64>, is_long, number| {
+            board.add(place(is_long, number), Need::Part(0, vec![number as u32]), number);
+            take_all(board)
+        };
+        let (long, _) = add(&mut board, true, 9);
         board.add(place(true, 1), Need::Lane(0), 1);
-        board.add(place(false, 2), Need::Part(0, vec![2]), 2);
-        let (brief, passers) = take_all(&mut board);
-        assert_eq!(passers, [2]);
-        board.add(place(false, 3), Need::Part(0, vec![3]), 3);
+        assert_eq!(add(&mut board, true, 10).1, [0; 0]);
+        let (older, _) = add(&mut board, true, 5);
         board.release(&long[0]);
-        assert_eq!(take_all(&mut board).1, [0; 0]);
+        assert_eq!(add(&mut board, true, 4).1, [0; 0]);
+        let (brief, _) = add(&mut board, false, 11);
+        board.release(&older[0]);
+        assert_eq!(add(&mut board, false, 12).1, [0; 0]);
         board.release(&brief[0]);
         assert_eq!(take_all(&mut board).1, [1]);
     }
