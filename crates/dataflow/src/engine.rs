@@ -51,6 +51,8 @@ pub struct Dataflow {
     meter: Meter,
     /// What each lane may keep in memory, if this is the only engine of its process.
     lane_state_bytes: u64,
+    /// The part of that which is for recent changes.
+    lane_history_bytes: Option<u64>,
     /// As [`Engine::share_memory`].
     memory_share: f64,
     /// By lane, while a save goes on.
@@ -89,6 +91,7 @@ impl Dataflow {
             stages: Stages::new(crew, lanes, memory_budget).into(),
             meter: Meter::default(),
             lane_state_bytes: u64::MAX,
+            lane_history_bytes: None,
             memory_share: 1.0,
             captures: Vec::new(),
             hotspot: None,
@@ -130,6 +133,7 @@ impl Dataflow {
         let share = budget / self.stages.lanes.len() as u64;
         self.lane_state_bytes = share;
         let history_bytes = (budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) / self.stages.lanes.len() as u64;
+        self.lane_history_bytes = Some(history_bytes);
         for mut lane in self.stages.lanes.iter() {
             lane.spill_beyond(share, history_bytes, Arc::clone(&reader));
         }
@@ -436,6 +440,7 @@ impl Engine for Dataflow {
         if std::mem::replace(&mut self.memory_share, share) != share {
             for mut lane in self.stages.lanes.iter() {
                 lane.state.set_budget((self.lane_state_bytes as f64 * share) as u64);
+                lane.history.bytes_max = self.lane_history_bytes.map(|bytes| (bytes as f64 * share) as usize);
                 lane.stirred = true;
             }
         }
@@ -547,7 +552,10 @@ mod tests {
     fn threads_stop_view_never_since_they_share_the_memory_for_recent_changes() {
         let (budget, mut engine) = (32 << 20, Dataflow::new(32, 32 << 20));
         engine.spill_beyond(budget, Arc::new(freshet_state::MemoryStore::default()));
-        let history_bytes: usize = engine.lanes().iter().filter_map(|lane| lane.history.bytes_max).sum();
-        assert!(history_bytes as u64 <= budget / HISTORY_SHARE);
+        for seats in [1, 6] {
+            engine.share_memory(1.0 / seats as f64);
+            let history_bytes: usize = engine.lanes().iter().filter_map(|lane| lane.history.bytes_max).sum();
+            assert!(seats * history_bytes as u64 <= budget / HISTORY_SHARE);
+        }
     }
 }

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use freshet_protocol::Timestamp;
+use freshet_protocol::control::Identity;
 use freshet_protocol::trace::LOADS_INTERVAL;
 use tokio::time::Instant;
 
-use crate::Config;
 use crate::jobs::Chore;
 
 /// The state is measured after the first epoch of each period of this length.
@@ -25,11 +25,11 @@ const AT_EASE_BUSY: f32 = 0.3;
 /// No thread fills this much within [`INTERVAL_MAX`], however busy it is.
 const AMPLE_BYTES_PER_THREAD: u64 = 1 << 30;
 
-/// Whether a worker is far from its memory budget. If not, it measures its state at each heartbeat.
-pub fn is_at_ease(config: &Config, busy: f32, resident_bytes: u64) -> bool {
-    let free_bytes = config.memory_budget.saturating_sub(resident_bytes);
-    free_bytes >= AMPLE_BYTES_PER_THREAD * u64::from(config.threads)
-        || busy < AT_EASE_BUSY && resident_bytes < config.memory_budget / 4
+/// Whether a worker, whose seats hold so many bytes, is far from its memory budget. If not, it measures its state at each heartbeat.
+pub fn is_at_ease(worker: &Identity, busy: f32, held_bytes: u64) -> bool {
+    let free_bytes = worker.memory_budget.saturating_sub(held_bytes);
+    free_bytes >= AMPLE_BYTES_PER_THREAD * u64::from(worker.threads)
+        || busy < AT_EASE_BUSY && held_bytes < worker.memory_budget / 4
 }
 
 /// When the chores were last queued.

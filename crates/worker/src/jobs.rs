@@ -489,7 +489,8 @@ impl Worker {
         let period = now - std::mem::replace(&mut self.metered, now);
         let micros = period.as_micros().max(1) as f32;
         if let Some(member) = &mut self.member {
-            let journal_bytes_max = JOURNAL_BYTES_MIN + self.config.memory_budget / JOURNAL_SHARE;
+            let journal_bytes_max =
+                self.config.process.allowance(JOURNAL_BYTES_MIN) + self.config.memory_budget / JOURNAL_SHARE;
             member.needs_pause = meter.journal_bytes > journal_bytes_max
                 || meter.wants_checkpoint && meter.resident_bytes >= PAUSE_BYTES_MIN;
         }

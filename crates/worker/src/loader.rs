@@ -24,9 +24,9 @@ use crate::shelf::Shelf;
 /// comes back to every object of the chains, and some stores fetch a whole object for any range of it. These sizes are
 /// of unpacked sections.
 const GROUP_BYTES_MAX: u64 = 128 * 1024 * 1024;
-/// Nor is a group more than one part in so many of the memory budget,
+/// Nor are the groups of all seats together more than one part in so many of the memory budget,
 const GROUP_SHARE: u64 = 8;
-/// unless it is this small. Each one costs the store's latency.
+/// unless they are this small. Each one costs the store's latency.
 const GROUP_BYTES_MIN: u64 = 24 * 1024 * 1024;
 /// The size of a group of a successor's copies, for each thread.
 const COPIES_GROUP_BYTES: u64 = 8 * 1024 * 1024;
@@ -55,6 +55,7 @@ pub struct Loader {
     /// That, or the relay that a generation resumes from.
     upto: Step,
     shelf: Shelf,
+    /// For all seats of the process together.
     group_bytes: u64,
     bulk: Arc<Bulk>,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
@@ -100,7 +101,7 @@ impl Loader {
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
         let (bulk, unread, reading, read) = Default::default();
-        let group_bytes = (memory_budget / GROUP_SHARE).clamp(GROUP_BYTES_MIN, GROUP_BYTES_MAX);
+        let group_bytes = (memory_budget / GROUP_SHARE).max(GROUP_BYTES_MIN);
         Loader {
             checkpoint: sources.step,
             upto,
@@ -176,10 +177,11 @@ impl Loader {
             );
             return Poll::Ready(Ok(()));
         }
-        // A group is a little larger than `group_bytes`.
-        while !self.unread.is_empty() && self.pending_bytes + self.group_bytes / 2 < GROUPS_MAX * self.group_bytes {
+        // A group is a little larger than this.
+        let group_bytes = self.shelf.process.allowance(self.group_bytes).min(GROUP_BYTES_MAX);
+        while !self.unread.is_empty() && self.pending_bytes + group_bytes / 2 < GROUPS_MAX * group_bytes {
             let (mut group, mut bytes) = (Vec::new(), 0);
-            while let Some(lack) = self.unread.pop_front_if(|_| bytes < self.group_bytes) {
+            while let Some(lack) = self.unread.pop_front_if(|_| bytes < group_bytes) {
                 bytes += lack.missing_bytes();
                 group.push(lack);
             }

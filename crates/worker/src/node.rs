@@ -456,7 +456,7 @@ impl Worker {
 
     pub(crate) fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
         let pace = self.compute.pace();
-        let is_at_ease = housekeeping::is_at_ease(&self.config, pace.busy, self.vitals.resident_bytes);
+        let is_at_ease = housekeeping::is_at_ease(&self.identity, pace.busy, self.config.process.held_bytes());
         let is_idle = self.member.as_ref().is_none_or(|member| member.pipeline.is_idle());
         if !is_idle {
             self.compute.note_open_epoch();

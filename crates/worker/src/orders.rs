@@ -196,7 +196,7 @@ impl Worker {
         if self.loader.is_some() || Instant::now() < self.no_loading_until || !self.has_tails() {
             return;
         }
-        let (holdings, budget) = (&self.holdings, self.config.memory_budget);
+        let (holdings, budget) = (&self.holdings, self.identity.memory_budget);
         self.loader = match &self.member {
             Some(member) if member.fault.is_some() && !member.engine_has_catalog() => None,
             // The store is read while the engine is still stepping back.

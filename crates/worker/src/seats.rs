@@ -4,7 +4,7 @@
 //! like any other. The seat of the pool's first team is always open, and the leader tells it which others to have.
 //! - The process ends when its first seat does, or when any seat's engine is lost.
 //! - When one seat begins to leave, all do, and none is opened any more.
-//! - The seats divide the memory budget by the sizes of their state.
+//! - The seats divide the memory budget by the sizes of their state, and each [allowance](Process::allowance) for buffers equally.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -35,10 +35,17 @@ struct Shared {
     /// The seats to have beside the first.
     wanted: watch::Sender<Vec<Replica>>,
     is_draining: AtomicBool,
-    /// The share of the memory budget that each seat could use. They may add up to more or less than 1.
-    claims: Mutex<BTreeMap<Replica, f64>>,
+    claims: Mutex<BTreeMap<Replica, Claim>>,
     /// Any seat may call for it. The first seat carries it out, since the others may be closed meanwhile.
     store_probe: Mutex<StoreProbe>,
+}
+
+/// What one seat has of the memory.
+#[derive(Clone, Copy, Debug, Default)]
+struct Claim {
+    /// The share of the budget that it could use. All seats' may add up to more or less than 1.
+    share: f64,
+    held_bytes: u64,
 }
 
 impl Process {
@@ -93,6 +100,16 @@ impl Process {
         !self.0.wanted.borrow().is_empty()
     }
 
+    /// One seat's part of what the process may take for some purpose. All seats may need theirs at once, as when a pool is dealt anew.
+    pub(crate) fn allowance(&self, of_process: u64) -> u64 {
+        of_process.div_ceil(self.0.wanted.borrow().len() as u64 + 1)
+    }
+
+    /// The memory of all seats' state and copies.
+    pub(crate) fn held_bytes(&self) -> u64 {
+        self.claims().values().map(|claim| claim.held_bytes).sum()
+    }
+
     /// Has all seats begin to leave.
     pub(crate) fn drain(&self) {
         self.0.is_draining.store(true, Relaxed);
@@ -106,15 +123,15 @@ impl Process {
         self.0.store_probe.lock().expect("bookkeeping can't panic")
     }
 
-    fn claims(&self) -> MutexGuard<'_, BTreeMap<Replica, f64>> {
+    fn claims(&self) -> MutexGuard<'_, BTreeMap<Replica, Claim>> {
         self.0.claims.lock().expect("bookkeeping can't panic")
     }
 
     /// Replaces a seat's claim, and returns its share of the budget. One that claims nothing holds nothing, so its share is moot.
-    fn claim(&self, replica: &Replica, claim: f64) -> f64 {
+    fn claim(&self, replica: &Replica, claim: Claim) -> f64 {
         let mut claims = self.claims();
         claims.insert(replica.clone(), claim);
-        if claim > 0.0 { claim / claims.values().sum::<f64>() } else { 1.0 }
+        if claim.share > 0.0 { claim.share / claims.values().map(|it| it.share).sum::<f64>() } else { 1.0 }
     }
 }
 
@@ -130,7 +147,8 @@ impl Worker {
         let has_work = self.member.is_some() || !self.holdings.is_empty();
         let claim = if has_work { claim_of(self.vitals.state_bytes, budget) } else { 0.0 };
         let claim = if self.config.replica.team.is_fork() { claim.min(FORK_CLAIM_MAX) } else { claim };
-        let share = self.config.process.claim(&self.config.replica, claim);
+        let held_bytes = self.vitals.resident_bytes + self.vitals.copy_bytes;
+        let share = self.config.process.claim(&self.config.replica, Claim { share: claim, held_bytes });
         self.config.memory_budget = (budget as f64 * share) as u64;
         share
     }
@@ -181,8 +199,10 @@ mod tests {
     fn seats_divide_the_memory_by_their_state() {
         let percents = |sizes: [u64; 2]| {
             let process = Process::default();
-            let claim = |seat: usize| process.claim(&replica(seat as u32), claim_of(sizes[seat], 1600));
-            process.claim(&replica(9), 0.0);
+            let claim = |seat: usize| {
+                process.claim(&replica(seat as u32), Claim { share: claim_of(sizes[seat], 1600), held_bytes: 0 })
+            };
+            process.claim(&replica(9), Claim::default());
             assert_eq!(claim(1), 1.0);
             [0, 1].map(|seat| (claim(seat) * 100.0).round())
         };

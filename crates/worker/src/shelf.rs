@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use freshet_protocol::Extent;
 use freshet_store::{Bulk, Store, StoreError};
 
-use crate::Config;
+use crate::{Config, Process};
 
 /// Links are put on the shelf about so many bytes at a time, which bounds the replies that are in memory beside it.
 const BATCH_BYTES: usize = 8 << 20;
@@ -23,18 +23,23 @@ pub struct Shelf {
     pub store: Store,
     /// How many threads may unpack what is read. With none, the worker's own does.
     pub threads: usize,
+    /// Its other seats may be reading too.
+    pub process: Process,
     links: Arc<Mutex<HashMap<Extent, Bytes>>>,
 }
 
 impl Shelf {
     pub fn new(store: Store, threads: usize) -> Shelf {
-        Shelf { store, threads, links: Arc::default() }
+        Shelf { store, threads, process: Process::default(), links: Arc::default() }
     }
 
     /// With as many of a worker's threads as its memory allows.
     pub fn within(store: Store, config: &Config) -> Shelf {
         let threads = if config.cache.is_some() { config.threads.into() } else { 0 };
-        Shelf::new(store, (config.memory_budget / BUDGET_PER_THREAD).min(threads) as usize)
+        Shelf {
+            process: config.process.clone(),
+            ..Shelf::new(store, (config.memory_budget / BUDGET_PER_THREAD).min(threads) as usize)
+        }
     }
 
     fn links(&self) -> MutexGuard<'_, HashMap<Extent, Bytes>> {

@@ -46,7 +46,7 @@ impl Destination {
             cache: config.cache.clone(),
             packers: if config.cache.is_some() { usize::from(config.threads).div_ceil(2) } else { 0 },
             object_bytes: share.clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
-            jobs_max: (JOBS_MIN + config.memory_budget / BUDGET_BYTES_PER_JOB) as usize,
+            jobs_max: (config.process.allowance(JOBS_MIN) + config.memory_budget / BUDGET_BYTES_PER_JOB) as usize,
         }
     }
 
