@@ -50,7 +50,7 @@ mod versions;
 
 pub use blame::{catch_aborts, excuse_cpu_time};
 pub use clock::simulate_clock;
-pub use crew::Pool;
+pub use crew::{Pool, wake_promptly};
 pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use freshet_operators::sizes::Sizes;

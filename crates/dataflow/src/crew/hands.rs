@@ -24,14 +24,34 @@ struct Hand<T> {
 #[derive(Clone, Default)]
 pub struct Schedule(Arc<OnceLock<File>>);
 
+/// Has the calling thread get a processor as soon as it wakes, in place of one that computes. Its share stays the same, and the threads
+/// that it starts do not inherit this. It takes effect from Linux 6.12 on.
+pub fn wake_promptly() {
+    #[cfg(target_os = "linux")]
+    {
+        const SLICE_NANOS: u64 = 500_000;
+        // SAFETY: the attributes are plain numbers, and both calls are given their size.
+        unsafe {
+            let (mut attributes, size) = (std::mem::zeroed::<libc::sched_attr>(), size_of::<libc::sched_attr>());
+            libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0);
+            attributes.sched_runtime = SLICE_NANOS;
+            attributes.sched_flags |= libc::SCHED_FLAG_RESET_ON_FORK as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
+    }
+}
+
 impl<T: Send + 'static> Hands<T> {
-    /// They have the priority of the calling thread.
-    pub fn start(count: usize, work: fn(T)) -> Self {
-        let start = |_| {
+    /// They have the priority of the calling thread. Those from `first_spare` on [wake promptly](wake_promptly).
+    pub fn start(count: usize, first_spare: usize, work: fn(T)) -> Self {
+        let start = |index| {
             let ((inbox, handed), schedule) = (channel(), Schedule::default());
             let own = schedule.clone();
             let run = move || {
                 _ = File::open("/proc/thread-self/schedstat").map(|file| own.0.set(file));
+                if index >= first_spare {
+                    wake_promptly();
+                }
                 handed.into_iter().for_each(work);
             };
             let thread = std::thread::Builder::new().name("crew".into()).stack_size(STACK_BYTES);

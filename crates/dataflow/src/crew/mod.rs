@@ -21,6 +21,7 @@ use rand::{Rng, SeedableRng};
 
 pub use self::board::{Need, Urgency};
 use self::floor::ShiftId;
+pub use self::hands::wake_promptly;
 pub use self::pool::{Pool, waiting};
 use crate::blame::Probe;
 
@@ -55,7 +56,7 @@ pub struct Pause<'a>(&'a Crew);
 impl Crew {
     /// A fork gets threads of its own, which have the priority of the calling one.
     pub fn new(pool: &Pool, lanes: usize, is_fork: bool) -> Self {
-        let own_hands = is_fork.then(|| Pool::start_hands(pool.threads()));
+        let own_hands = is_fork.then(|| Pool::start_hands(pool.threads(), usize::MAX));
         let (shift, probes) = pool.floor().open(lanes, own_hands);
         Self { pool: pool.clone(), shift, threads: pool.threads(), probes, dice: None }
     }

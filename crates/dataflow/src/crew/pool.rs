@@ -55,15 +55,15 @@ impl Pool {
     }
 
     fn of(threads: usize, all: usize) -> Self {
-        let mut floor = Floor::new(threads, Self::start_hands(all));
+        let mut floor = Floor::new(threads, Self::start_hands(all, threads));
         floor.open(0, None);
         Self(
             Shared { threads, schedules: floor.hands.schedules(), floor: floor.into(), is_idle: Condvar::new() }.into(),
         )
     }
 
-    pub(super) fn start_hands(count: usize) -> Hands<Handed> {
-        Hands::start(count, |Handed(pool, due)| pool.work_on(due))
+    pub(super) fn start_hands(count: usize, first_spare: usize) -> Hands<Handed> {
+        Hands::start(count, first_spare, |Handed(pool, due)| pool.work_on(due))
     }
 
     /// Without the spare ones.
