@@ -283,3 +283,18 @@ fn blocks_that_are_not_yet_written_do_not_hide_the_heaps_overhead() {
         assert!((128..=296).contains(&heap_mib), "{heap_mib} MiB");
     }));
 }
+
+#[test]
+fn the_queues_of_the_thread_that_sends_heartbeats_are_never_swapped() {
+    assert_passes(&in_child(|| {
+        let limits = SwapLimits { heap_bytes: 0, resident_bytes: 0 };
+        let mut swap = Swap::new(tempfile::tempfile().unwrap(), limits, |_| ()).unwrap();
+        swap.tend(u64::MAX).unwrap();
+        Swap::favor_this_thread();
+        let queues = || Vec::from_iter((0..LARGE_BYTES / 8192).map(|_| vec![1u8; 8192]));
+        let _own = queues();
+        assert!(!Swap::is_in_use());
+        let _others = thread::spawn(queues).join().unwrap();
+        assert!(Swap::is_in_use());
+    }));
+}

@@ -147,7 +147,8 @@ fn offset_of(pointer: *mut u8) -> Option<usize> {
 #[cold]
 fn allocate_in_arena(layout: Layout) -> Option<*mut u8> {
     purge_if_asked();
-    let pager = Pager::get().filter(|_| layout.align() <= ALIGNMENT)?;
+    let is_bookkeeping = pager::IS_FAVORED.get() && layout.size() <= MODEST_BYTES_MAX;
+    let pager = Pager::get().filter(|_| layout.align() <= ALIGNMENT && !is_bookkeeping)?;
     let (mut ranges, bytes) = (ranges(), layout.size().next_multiple_of(ALIGNMENT));
     // SAFETY: the lock is held.
     let arena = unsafe { pager.map_arena(|arena_bytes| ranges.free(0..arena_bytes)) }?;
@@ -305,7 +306,7 @@ impl Swap {
     }
 
     /// Has the calling thread lose as little time as may be, if it mostly copies buffers. It gets a whole block whenever it
-    /// misses a page, and other threads make the room for that.
+    /// misses a page, and other threads make the room for that. Its modest allocations, such as its queues, are never swapped.
     pub fn favor_this_thread() {
         pager::IS_FAVORED.set(true);
     }
