@@ -45,7 +45,13 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
         runtime.worker_threads(threads);
     }
     // A worker's heartbeats go out on any of the threads that run tasks, and only those come here.
-    runtime.on_thread_unpark(freshet_allocator::Swap::favor_this_thread);
+    // Every stage begins and ends with a turn of one of them, too.
+    runtime.on_thread_unpark(move || {
+        freshet_allocator::Swap::favor_this_thread();
+        if threads.is_some() {
+            freshet_dataflow::wake_promptly();
+        }
+    });
     let runtime = BackgroundRuntime::build(runtime.enable_all())?;
     let outcome = runtime.block_on(async {
         // A write beyond a limit on the size of files, such as `ulimit -f`, then fails and does not kill the process.

@@ -99,8 +99,6 @@ pub async fn run(flags: Flags) -> Result<()> {
     crate::allocator::become_frugal_at(memory)?;
     crate::allocator::swap_beyond(memory, cache.clone(), || _ = afresh().env(NO_SWAP_VARIABLE, "1").exec())?;
     freshet_dataflow::catch_aborts();
-    // Every stage begins and ends with a turn of this thread.
-    freshet_dataflow::wake_promptly();
     // What an epoch makes must end up on the disk, and the machine has other work too.
     let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
     let started_threads = threads_within(memory, threads);

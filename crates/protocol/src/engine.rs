@@ -192,20 +192,8 @@ pub struct EngineTimes {
 
 /// The pool of threads that all engines of a process share.
 pub trait SharedThreads: Send + Sync {
-    /// Runs work that belongs to no engine, and takes a few milliseconds at most. It makes none of them count as busy.
-    fn run(&self, errand: Errand, work: Box<dyn FnOnce() + Send>);
-
     /// Since they were started.
     fn times(&self) -> ThreadTimes;
-}
-
-/// When some work gets its turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Errand {
-    /// After the epochs that are open now.
-    Soon,
-    /// When a thread has nothing else to do.
-    WhenIdle,
 }
 
 /// What a process's [`SharedThreads`] have done.

@@ -1,9 +1,8 @@
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use freshet_protocol::control::{CpuQuota, Pace, Stolen};
-use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, SharedThreads};
+use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
@@ -24,11 +23,6 @@ pub trait Compute: Send {
 
     /// If stages can run beside each other and beside the jobs, what starts them.
     fn concurrent_stages(&mut self) -> Option<&mut dyn ConcurrentStages> {
-        None
-    }
-
-    /// The process's pool, if it has one.
-    fn shared_threads(&self) -> Option<Arc<dyn SharedThreads>> {
         None
     }
 

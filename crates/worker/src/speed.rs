@@ -100,10 +100,6 @@ impl Speedometer {
         Ok(Speedometer(shared))
     }
 
-    pub(crate) fn threads(&self) -> Arc<dyn SharedThreads> {
-        Arc::clone(&self.0.threads)
-    }
-
     pub(crate) fn note_open_epoch(&self) {
         self.0.state().has_epoch = true;
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
 use freshet_protocol::control::{CpuQuota, Pace, Stolen};
-use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, SharedThreads, Watchdog};
+use freshet_protocol::engine::{ConcurrentStages, Engine, Inspection, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
@@ -130,10 +130,6 @@ impl Compute for ComputeThread {
 
     fn concurrent_stages(&mut self) -> Option<&mut dyn ConcurrentStages> {
         self.stages.as_deref_mut().map(|stages| stages as _)
-    }
-
-    fn shared_threads(&self) -> Option<Arc<dyn SharedThreads>> {
-        Some(self.speedometer.threads())
     }
 
     fn read_concurrently(&mut self, question: &Question) -> Option<oneshot::Receiver<Reply>> {

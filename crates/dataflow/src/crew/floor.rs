@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshet_protocol::Epoch;
 use freshet_protocol::engine::{EngineTimes, ThreadTimes};
 
 use super::board::{Board, Place, Ticket};
@@ -28,8 +27,6 @@ const THREADS_PER_SPARE: usize = 4;
 
 /// The number of a [`Shift`].
 pub type ShiftId = u64;
-/// That of the work which belongs to no engine.
-pub const ERRANDS: ShiftId = 0;
 
 pub struct Floor {
     /// Without the spare ones.
@@ -39,7 +36,6 @@ pub struct Floor {
     running: Vec<Running>,
     /// Counts the tasks and the shifts.
     serial: u64,
-    pub newest_epoch: Epoch,
     pub times: ThreadTimes,
     /// Up to when the times count the running tasks.
     counted: Instant,
@@ -82,11 +78,10 @@ pub struct Due {
 
 impl Floor {
     pub fn new(threads: usize, hands: Hands<Handed>) -> Self {
-        let (shifts, running, serial, newest_epoch, times) = Default::default();
-        Self { threads, hands, shifts, running, serial, newest_epoch, times, counted: Instant::now() }
+        let (shifts, running, serial, times) = Default::default();
+        Self { threads, hands, shifts, running, serial, times, counted: Instant::now() }
     }
 
-    /// The first is that of the [`ERRANDS`].
     pub fn open(&mut self, lanes: usize, own_hands: Option<Hands<Handed>>) -> (ShiftId, Vec<Arc<Probe>>) {
         let probes =
             Vec::from_iter((0..own_hands.as_ref().unwrap_or(&self.hands).len().max(1)).map(|_| Arc::default()));
@@ -104,10 +99,9 @@ impl Floor {
     pub fn add(&mut self, id: ShiftId, tasks: Vec<Task>) {
         let nanos = tasks.iter().map(|task| task.urgency.nanos.0).filter(|nanos| *nanos != AT_ONCE);
         // Without threads, a measured length must not decide which epoch goes first.
-        let are_long = self.hands.len() == 0 || id == ERRANDS || Duration::from_nanos(nanos.sum()) > BRIEF;
+        let are_long = self.hands.len() == 0 || Duration::from_nanos(nanos.sum()) > BRIEF;
         for Task { urgency, need, work } in tasks {
             self.serial += 1;
-            self.newest_epoch = self.newest_epoch.max(urgency.epoch.filter(|_| id != ERRANDS).unwrap_or_default());
             let is_long = are_long && (urgency.nanos.0 != AT_ONCE || self.hands.len() == 0) || urgency.epoch.is_none();
             let place = Place { is_long, urgency, serial: self.serial };
             self.shift(id).board.add(place, need, work);
@@ -164,7 +158,7 @@ impl Floor {
         };
         let mut best = None;
         for (&id, shift) in self.shifts.iter().filter(|(_, shift)| shift.own_hands.is_none() && !shift.is_paused) {
-            let is_starving = shift.running == 0 && id != ERRANDS;
+            let is_starving = shift.running == 0;
             let rank = |place: Place| (place.is_long, !is_starving, is_starving.then_some(shift.served), place);
             let is_due =
                 |place: Place| is_starving || if place.is_long { is_in_turn(place) } else { brief < self.threads };

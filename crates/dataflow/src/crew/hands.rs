@@ -2,6 +2,7 @@
 //!
 //! A library's pool would wake a thread of its own choice, which may be one that is waiting for a processor.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Sender, channel};
@@ -27,8 +28,9 @@ pub struct Schedule(Arc<OnceLock<File>>);
 /// Has the calling thread get a processor as soon as it wakes, in place of one that computes. Its share stays the same, and the threads
 /// that it starts do not inherit this. It takes effect from Linux 6.12 on.
 pub fn wake_promptly() {
+    thread_local!(static IS_PROMPT: Cell<bool> = const { Cell::new(false) });
     #[cfg(target_os = "linux")]
-    {
+    if !IS_PROMPT.replace(true) {
         const SLICE_NANOS: u64 = 500_000;
         // SAFETY: the attributes are plain numbers, and both calls are given their size.
         unsafe {

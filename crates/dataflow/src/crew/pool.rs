@@ -1,19 +1,15 @@
 //! The threads that compute for all engines of one process. The [`Floor`] says which task is next.
 
 use std::cell::Cell;
-use std::cmp::Reverse;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-use freshet_protocol::Epoch;
-use freshet_protocol::engine::{Errand, SharedThreads, ThreadTimes};
+use freshet_protocol::engine::{SharedThreads, ThreadTimes};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::floor::{Due, ERRANDS, Floor, Post};
+use super::floor::{Due, Floor, Post};
 use super::hands::{Hands, Schedule};
-use super::{Need, Task, Urgency};
 use crate::blame::thread_cpu_time;
 
 thread_local! {
@@ -55,8 +51,7 @@ impl Pool {
     }
 
     fn of(threads: usize, all: usize) -> Self {
-        let mut floor = Floor::new(threads, Self::start_hands(all, threads));
-        floor.open(0, None);
+        let floor = Floor::new(threads, Self::start_hands(all, threads));
         Self(
             Shared { threads, schedules: floor.hands.schedules(), floor: floor.into(), is_idle: Condvar::new() }.into(),
         )
@@ -132,19 +127,6 @@ impl Pool {
 }
 
 impl SharedThreads for Pool {
-    fn run(&self, errand: Errand, work: Box<dyn FnOnce() + Send>) {
-        let work = Box::new(|_: &_, _: &_| {
-            // Whoever waits for it finds its channel closed.
-            _ = catch_unwind(AssertUnwindSafe(work));
-            Vec::new()
-        });
-        self.change(None, |floor| {
-            let epoch = if errand == Errand::Soon { floor.newest_epoch } else { Epoch(u64::MAX) };
-            let urgency = Urgency { epoch: Some(epoch), nanos: Reverse(0) };
-            floor.add(ERRANDS, vec![Task { urgency, need: Need::Nothing, work }]);
-        });
-    }
-
     fn times(&self) -> ThreadTimes {
         let (queued, mut floor) = (self.0.schedules.iter().map(Schedule::queued).sum(), self.floor());
         floor.count_time();
