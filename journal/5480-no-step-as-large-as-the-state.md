@@ -13,21 +13,33 @@ The heap of a `min` or `max` of numbers had the second fault too. Courier hides 
 
 ## What was built
 
-- **A top-N without partitions keeps its shortlist** until there are 32 like it for each unit of the pool's width, which is 512 on 300 cores. Those with an equality in their filter are counted apart from the others.
-- **A large heap of rows reads the pages that it gets**, and files their changes singly. It is large from 512 KiB on, and no longer from 2 MiB.
-- **A large heap of ranks is swept** in slices of 128 KiB, by two bytes for each that is filed. Filing ranks singly would take ten times the room. A slice is netted and filed again in order, and what overlaps the next slice is carried into it. So pages in order of time are sorted once, and scattered ones are merged in a few passes.
+- **A top-N without partitions keeps its shortlist** until its source has 32 top-Ns for each unit of the pool's width, which is 512 on 300 cores.
+- **A heap of over 1 MiB is swept** in slices of 128 KiB, by two bytes for each that is filed. The sweep only reads until it finds that a quarter of a slice is retractions, or that the values of its round repeat.
+- **A heap of rows then files singly**, also what comes in pages, and the sweep does the same with the older pages.
+- **A heap of ranks nets each slice and files it again in order**, since single ranks would take ten times the room. What overlaps the next slice is carried into it. So pages in order of time are sorted once, and scattered ones are merged in a few passes.
 - **A step of a backfill may have as many rows as add no more to a checkpoint's memory than its fixed part.** That part is found by a line through the last two checkpoints, as that of a step's time is. A step at most doubles, and producers' rows are admitted as before.
 
-Our first rule gave every top-N of a large pool a shortlist, also those with partitions. That of `customer_history` is partitioned by customer, and passed on all of its rows for 90 ms an epoch. Those keep the old rule.
+## What failed
+
+| Attempt | Why it went |
+| --- | --- |
+| A shortlist for every top-N of a large pool, also with partitions | That of `customer_history` is partitioned by customer, and passed on all of its rows for 90 ms an epoch. |
+| `e188f620`: shortlists in small pools too, by counting panels apart, and large heaps that file singly or sort whether or not they have waste | The BI mix lost 10%. Its rows are seldom retracted, so its top-Ns took twice the time and its aggregates half as much again. It is now level. |
+| Looking for repeats within each slice | A test showed that values which outnumber a slice then repeat without bound. The sweep now carries a sample of 32 through its round. |
+| Merging the pages of rows as those of ranks are | Scattered rows were each sorted about four times, which is no cheaper than filing singly. And when the input stopped, the waste outlived the rows, and the last refill read all 14 MB of it. |
+
+A heap of ranks still has that last step, once, if all of a large group's scattered values leave. It can be interrupted.
 
 ## Results
 
 These are the longest steps on one of 12 members, in ms, in epochs of 300 ms from second 60 to 90 of orders at 2M events a second. Each is one run on a busy machine, and the digests were equal. Before, they grew with the state.
 
-| Top-N | Before | After, with its shortlist |
-| --- | ---: | ---: |
-| `overdue_1` | 237 | 5 |
-| `zone_queue_7` | 442 | 4 |
-| `zone_queue_1` | 72 | under 3 |
+| Top-N | Before | After, planned for 12 threads | For 300, with a shortlist on 64 vnodes |
+| --- | ---: | ---: | ---: |
+| `overdue_1` | 237 | 7 | 16 |
+| `zone_queue_7` | 442 | 17 | 19 |
+| `zone_queue_1` | 72 | 7 | 10 |
+
+The last column's are from when its heaps, five to a member, become large. At the mean its busiest member takes 1, 3 and 1 ms, where one vnode takes 3, 11 and 3.
 
 The case `forked_backfill_of_ranks_is_quadratic` took 33 CPU-seconds when its view was forked off, which includes the attempt before the fork, and 15 when it was not. It had not ended within three times the latter.

@@ -98,8 +98,3 @@ fn pin(conjunct: &Expr) -> Option<(&Expr, &[Expr])> {
     let ExprKind::Call(Function::Compare(Comparison::Eq) | Function::In, args) = &conjunct.kind else { return None };
     args.split_first().filter(|(_, constants)| constants.iter().all(|arg| matches!(arg.kind, ExprKind::Literal(_))))
 }
-
-/// A view with such a filter takes few rows, and others like it take other ones.
-pub fn is_pin(conjunct: &Expr) -> bool {
-    matches!(conjunct.kind, ExprKind::Call(Function::Compare(Comparison::Eq), _))
-}

@@ -9,13 +9,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{
-    Aggregate, AggregateCall, AggregateFunction, Expr, ExprKind, Fingerprint, Function, Partial, Ranking, Type,
+    Aggregate, AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Fingerprint, Function, Partial, Ranking,
+    Type,
 };
 use freshet_scalar::can_fail;
 use indexmap::IndexSet;
 
 use crate::demand::{Read, Shapes};
-use crate::predicates::{conjuncts, implied, is_pin};
+use crate::predicates::{conjuncts, implied};
 use crate::sources::{Conjuncts, Source, Sources, fingerprint};
 
 /// A row that one member wants costs something for each of the others.
@@ -51,6 +52,11 @@ pub fn shared_rankings(sources: &Sources, shapes: &Shapes) -> HashMap<Fingerprin
         alike.iter().flat_map(|alike| alike.chunks(alike.len().div_ceil(alike.len().div_ceil(MEMBERS_MAX))));
     let shared_rankings = shared_rankings.filter(|members| members.len() > 1);
     shared_rankings.flat_map(|members| members.iter().map(|member| (*member, members.to_vec()))).collect()
+}
+
+/// A view with such a filter takes few rows, and others like it take other ones.
+fn is_pin(conjunct: &Expr) -> bool {
+    matches!(conjunct.kind, ExprKind::Call(Function::Compare(Comparison::Eq), _))
 }
 
 /// The terms that a filter confines to a list, a pattern or a range with two ends.

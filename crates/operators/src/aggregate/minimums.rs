@@ -156,6 +156,7 @@ mod tests {
                 let (size, filed) = (index.rows(pages).size(), parts.concat().len());
                 assert!(written < 20 * filed + 100_000, "{written} bytes were written for {filed} in epoch {epoch}");
                 assert!(size < 3 * 6 * (WINDOW * PACE) as usize, "the pages have {size} bytes in epoch {epoch}");
+                assert!(epoch > WINDOW || written < 2 * filed, "pages without waste were rewritten in epoch {epoch}");
                 old = new;
             }
         }

@@ -4,13 +4,15 @@
 //! a tree would be most of the cost of a minimum. So only the *head* is kept netted and in order. All other changes are
 //! appended as they come, in *pages*, which are filed under their least value and not read until the head runs out.
 //!
-//! Netting the pages stalls an epoch for as long as they are large. So a large heap gives each change a page of its own,
-//! which the index nets at once.
+//! Netting the pages stalls an epoch for as long as they are large. So a large heap is checked a little at a time, by a [`sweep`].
+//! Once that has found waste, the heap gives each change a page of its own, which the index nets at once. The sweep does the same
+//! for the older pages.
 //!
 //! Every value in the head is less than every value in a page. What is stored depends on the order of the changes, but
 //! the wanted values do not.
 
 pub mod page;
+pub mod sweep;
 
 use foldhash::fast::FixedState;
 use freshet_limits::{interruption_point, note_stored_rows};
@@ -19,16 +21,14 @@ use freshet_state::{Index, Key, compare};
 use hashbrown::HashMap;
 
 use self::page::{Page, write_entries};
+use self::sweep::{Form, Sweep};
 use crate::recycled;
-use crate::sizes::Size;
 
 /// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
 pub const SPARE_VALUES: usize = 8;
 
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
-/// Once the next check would be of more than this, changes are filed singly. Netting so much takes about 12 ms.
-const CHECKED_BYTES_MAX: Size = Size::new(if cfg!(test) { 64 << 10 } else { 512 << 10 });
 
 /// Netting the pages writes them to the journal twice more, so it has to make them this many times smaller.
 const COMPACTION_GAIN_MIN: usize = 3;
@@ -41,6 +41,9 @@ const SAMPLE_BYTES: usize = 2048;
 
 /// To the supervisor, so many bytes of a page count as one stored row.
 const ROW_BYTES: usize = 16;
+
+/// In a head, this comes before the size for the next check, which is never zero, if a sweep does.
+const IS_SWEPT: u8 = 0;
 
 pub type Entry<'a> = (&'a [u8], i64);
 
@@ -56,14 +59,22 @@ enum Filing {
 pub struct Head<'a> {
     /// As [`Changes`].
     values: &'a [u8],
-    /// The least value in any page, and the size of the pages at which they are next checked.
+    /// The least value in any page, and the size of the pages at which they are next checked. With a sweep, that is how
+    /// many more bytes may be filed before it goes on.
     pages: Option<(&'a [u8], usize)>,
+    /// Empty unless the heap is large.
+    sweep: &'a [u8],
 }
 
 impl<'a> Head<'a> {
     pub fn read(mut bytes: &'a [u8]) -> Self {
         let values = varint::take_bytes(&mut bytes).unwrap_or_default();
-        Self { values, pages: varint::take(&mut bytes).map(|check_at| (bytes, check_at as usize)) }
+        let mut sweep = &[][..];
+        if let [IS_SWEPT, rest @ ..] = bytes {
+            bytes = rest;
+            sweep = varint::take_bytes(&mut bytes).expect("a whole head");
+        }
+        Self { values, sweep, pages: varint::take(&mut bytes).map(|check_at| (bytes, check_at as usize)) }
     }
 
     /// The least values in order, with their counts: at least as many as are wanted, if there are so many.
@@ -95,8 +106,9 @@ pub struct Update<'h, 'a, 'b> {
     entries: Vec<Entry<'b>>,
     /// As [`Head::pages`].
     pages: Option<(&'b [u8], usize)>,
-    has_grown: bool,
-    filing: Filing,
+    /// Of the pages that came whole.
+    filed_bytes: usize,
+    sweep: Option<Sweep>,
 }
 
 impl<'b> Update<'_, '_, 'b> {
@@ -104,21 +116,26 @@ impl<'b> Update<'_, '_, 'b> {
         self.entries.extend(changes);
     }
 
-    /// Adds the changes of a listed page. Only a large heap reads them.
+    /// Adds the changes of a listed page. They are not read unless the heap files singly.
     pub fn file(&mut self, page: &'b [u8]) {
-        if self.filing == Filing::Singly {
+        if self.filing() == Filing::Singly {
             return self.change(Page::read(page).listed().expect("the page is listed"));
         }
         let least = Page::read(page).least;
         let (bound, _) = self.pages.get_or_insert((least, CHECKED_BYTES_MIN));
         *bound = least.min(*bound);
         self.heaps.pages.add(self.key, page, 1);
-        self.has_grown = true;
+        self.filed_bytes += page.len();
+    }
+
+    fn filing(&self) -> Filing {
+        if self.sweep.as_ref().is_some_and(|sweep| sweep.has_netted) { Filing::Singly } else { Filing::Together }
     }
 
     /// Writes the new head.
     pub fn close(self, wanted: usize, out: &mut Vec<u8>) {
-        let Self { heaps, key, entries: mut least, pages, has_grown, filing } = self;
+        let filing = self.filing();
+        let Self { heaps, key, entries: mut least, pages, filed_bytes, mut sweep } = self;
         let is_paged = |entry: &mut Entry| pages.is_some_and(|(bound, _)| compare(entry.0, bound).is_ge());
         let mut spilled: Vec<Entry> = least.extract_if(.., is_paged).collect();
         let kept = wanted.saturating_add(SPARE_VALUES);
@@ -132,8 +149,8 @@ impl<'b> Update<'_, '_, 'b> {
         }
         heaps.page.clear();
         write_entries(&least, &mut heaps.page);
-        if spilled.is_empty() && !has_grown && (pages.is_none() || least.len() >= wanted) {
-            write_head(&heaps.page, pages, out);
+        if spilled.is_empty() && filed_bytes == 0 && (pages.is_none() || least.len() >= wanted) {
+            write_head(&heaps.page, pages, sweep, out);
         } else {
             let mut head = heaps.page.clone();
             let mut check_at = pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
@@ -143,14 +160,20 @@ impl<'b> Update<'_, '_, 'b> {
                 spilled = net_unordered(spilled.iter().copied(), spilled.len());
             }
             heaps.spill(key, &spilled, filing);
-            if filing == Filing::Together && heaps.pages.rows(key).size() > check_at {
-                check_at = heaps.compact(key);
+            if let Some(sweep) = sweep.as_mut().filter(|sweep| !sweep.has_netted_all()) {
+                let filed = filed_bytes + spilled.iter().map(|(value, _)| value.len() + 2).sum::<usize>();
+                let mut credit = check_at as i64 - filed as i64;
+                sweep.advance::<ValuePages>(&mut heaps.pages, key, &mut credit);
+                check_at = credit.max(1) as usize;
+            } else if sweep.is_none() && heaps.pages.rows(key).size() > check_at {
+                sweep = sweep::is_large(heaps.pages.rows(key)).then(Sweep::default);
+                check_at = if sweep.is_some() { CHECKED_BYTES_MIN } else { heaps.compact(key) };
             }
             if least.len() < wanted {
                 heaps.refill(key, kept - least.len(), &mut head, filing);
             }
             let first = heaps.pages.rows(key).iter().next();
-            write_head(&head, first.map(|(page, _)| (Page::read(page).least, check_at)), out);
+            write_head(&head, first.map(|(page, _)| (Page::read(page).least, check_at)), sweep, out);
         }
         heaps.entries = recycled(least);
     }
@@ -163,9 +186,8 @@ impl<'a> Heaps<'a> {
 
     pub fn open<'h, 'b>(&'h mut self, key: Key<'h>, old: Head<'b>) -> Update<'h, 'a, 'b> {
         let entries = std::mem::take(&mut self.entries);
-        let is_large = old.pages.is_some_and(|(_, check_at)| check_at > CHECKED_BYTES_MAX.get());
-        let filing = if is_large { Filing::Singly } else { Filing::Together };
-        let mut update = Update { heaps: self, key, entries, pages: old.pages, has_grown: false, filing };
+        let sweep = Sweep::take(&mut { old.sweep });
+        let mut update = Update { heaps: self, key, entries, pages: old.pages, sweep, filed_bytes: 0 };
         update.change(old.values());
         update
     }
@@ -237,11 +259,49 @@ impl<'a> Heaps<'a> {
     }
 }
 
-fn write_head(values: &[u8], pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
+fn write_head(values: &[u8], pages: Option<(&[u8], usize)>, sweep: Option<Sweep>, out: &mut Vec<u8>) {
     varint::put_bytes(out, values);
     if let Some((bound, check_at)) = pages {
+        if let Some(sweep) = sweep {
+            out.push(IS_SWEPT);
+            varint::put_written(out, |out| sweep.write(out));
+        }
         varint::put(out, check_at as u64);
         out.extend_from_slice(bound);
+    }
+}
+
+struct ValuePages;
+
+impl Form for ValuePages {
+    type Value<'a> = &'a [u8];
+    const WRITES_SINGLY: bool = true;
+
+    fn least(page: &[u8]) -> (&[u8], &[u8]) {
+        (Page::read(page).least, Page::read(page).least)
+    }
+
+    fn read<'a>(pages: &Changes, buffer: &'a mut Changes) -> Vec<Entry<'a>> {
+        for (page, copies) in pages.iter() {
+            Page::read(page).visit(|value, count| buffer.push(value, count * copies));
+        }
+        buffer.iter().collect()
+    }
+
+    fn hash(value: &[u8]) -> u64 {
+        key_hash(value)
+    }
+
+    fn net(entries: &mut Vec<Entry>) {
+        net(entries);
+    }
+
+    fn write(entries: &[Entry], mut file: impl FnMut(&[u8], i64)) {
+        let mut page = Vec::new();
+        for (value, count) in entries {
+            page::write_single(value, &mut page);
+            file(&page, *count);
+        }
     }
 }
 
@@ -347,8 +407,22 @@ mod tests {
             let mut written = 0;
             heaps.pages.changes_after(Epoch(epoch.into()), |_, _, page, _| written += page.len());
             // Only what was filed before the heap became large is ever read again.
-            assert!(epoch < 60 || written < 3 * CHECKED_BYTES_MAX.get(), "{written} bytes in epoch {epoch}");
+            assert!(epoch < 60 || written < 192 << 10, "{written} bytes in epoch {epoch}");
             assert!(least.is_some() || heaps.pages.rows(key).is_empty());
+        }
+    }
+
+    #[test]
+    fn a_sweep_in_slices_of_any_size_changes_no_value() {
+        for seed in 0..12 {
+            crate::sizes::Sizes::Drawn { seed, least: 1 }.apply(|| {
+                check([1, 30][seed as usize % 2], |epoch, values, random| {
+                    let distinct = [300, u32::MAX][seed as usize / 2 % 2];
+                    let coming = Vec::from_iter((0..150).map(|_| ((random() % distinct).to_be_bytes(), 1)));
+                    let leaving = values.iter().filter(|_| epoch > 40 && random() % 20 == 0);
+                    leaving.map(|(value, count)| (*value, -count)).chain(coming).collect()
+                });
+            });
         }
     }
 

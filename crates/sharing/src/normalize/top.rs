@@ -4,7 +4,7 @@ use freshet_plan::{Counting, Expr, Ranking, SortKey, Task, TopN};
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
-use crate::predicates::{is_pin, or_null};
+use crate::predicates::or_null;
 use crate::sources::{Query, Source, columns_of, fingerprint};
 
 /// Over how many vnodes a ranking's groups are spread. Each worker that has one passes its own first rows to the top-N.
@@ -30,18 +30,12 @@ impl Normalizer<'_> {
 
     /// The first rows of each of many lanes, unless the top-N is one of a crowd.
     fn shortlist(&mut self, top: &TopN, input: Query) -> Query {
-        let source = input.rows.source;
-        let crowd = if top.partition.is_empty() {
-            // Those that each take one value's rows say nothing of the others' loads.
-            (Rewrite::WholeShortlist, fingerprint(&(source, input.rows.filter.iter().any(is_pin))))
-        } else {
-            (Rewrite::Shortlist, source)
-        };
-        let (crowds, task) = (&mut self.sources.context.crowds, Task::Shortlist(top.clone()));
-        let made = fingerprint(&(&task, &input));
-        crowds.count(Rewrite::Shortlist, source, made);
-        crowds.count(crowd.0, crowd.1, made);
-        if crowds.allow(crowd.0, crowd.1) { self.through(task, input, false) } else { input }
+        let (source, task) = (input.rows.source, Task::Shortlist(top.clone()));
+        let (crowds, made) = (&mut self.sources.context.crowds, fingerprint(&(&task, &input)));
+        let rewrites = [Rewrite::Shortlist, Rewrite::WholeShortlist];
+        rewrites.into_iter().for_each(|rewrite| crowds.count(rewrite, source, made));
+        let own = if top.partition.is_empty() { Rewrite::WholeShortlist } else { Rewrite::Shortlist };
+        if crowds.allow(own, source) { self.through(task, input, false) } else { input }
     }
 
     /// If the input is an aggregate, it can itself hold back most of its rows. It is then no use to other views.

@@ -329,7 +329,7 @@ fn a_narrower_join_is_a_replan_and_begins_only_while_no_pool_builds_a_view() {
 }
 
 #[test]
-fn a_top_n_keeps_its_shortlist_beside_a_crowd_that_takes_few_rows() {
+fn top_ns_keep_their_shortlists_until_they_outnumber_the_threads() {
     let view =
         |name, filter| format!("CREATE MATERIALIZED VIEW {name} AS SELECT id FROM t {filter} ORDER BY x LIMIT 3;");
     let panels: String = (0..40).map(|zone| view(format!("panel_{zone}"), format!("WHERE zone = {zone}"))).collect();
@@ -346,5 +346,5 @@ fn a_top_n_keeps_its_shortlist_beside_a_crowd_that_takes_few_rows() {
         assert_eq!([cluster.read("v"), cluster.read("panel_7")], ["1; 2; 3", "1; 2"]);
         cluster.count(|task| matches!(task, Task::Shortlist(_)))
     };
-    assert_eq!([shortlists(8), shortlists(300)], [1, 41]);
+    assert_eq!([shortlists(8), shortlists(300)], [0, 41]);
 }

@@ -8,7 +8,7 @@
 //! | 1 | [`OF_RANKS`] |
 //! | 1 | the length of the head, [`HAS_PAGES`] and [`IS_SWEPT`] |
 //! | only with pages | how many more bytes of pages may be filed before they are checked for waste |
-//! | only if it is swept | the rank that the [sweep](super::sweep) has come to |
+//! | only if it is swept | its [`Sweep`] |
 //! | the rest | one list, which starts from the group's result: the head, then the bound if there is one, and then the tail |
 //!
 //! A heap with one copy of one rank has an empty note, since that rank is the result.
@@ -17,9 +17,10 @@ use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::{Index, Key, Tables, append, append_all};
 
 use super::changes::net_by_hash;
-use super::{Entry, OF_RANKS, Ranks, list, sweep};
+use super::{Entry, OF_RANKS, Ranks, list};
 use crate::aggregate::bags::BagKey;
 use crate::counts;
+use crate::heap::sweep::{self, Form, Sweep};
 
 /// So many ranks are left in a head that has grown to more than twice that, and a head that has run out gets as many.
 pub const HEAD_VALUES_MIN: usize = 6;
@@ -54,7 +55,7 @@ pub struct RankHeaps<'a> {
     bound: Option<i64>,
     /// As a note has it, if the heap has pages.
     unchecked_bytes_left: Option<i64>,
-    swept_to: Option<i64>,
+    sweep: Option<Sweep>,
     /// The front of the new tail.
     tail: Vec<u8>,
 }
@@ -88,7 +89,7 @@ impl<'a> RankHeaps<'a> {
             spilled,
             bound,
             unchecked_bytes_left,
-            swept_to: None,
+            sweep: None,
             tail,
         }
     }
@@ -151,14 +152,14 @@ impl<'a> RankHeaps<'a> {
     fn open<'b>(&mut self, least: Option<i64>, note: &'b [u8]) -> (&'b [u8], Tail<'b>) {
         self.entries.clear();
         self.spilled.clear();
-        (self.bound, self.unchecked_bytes_left, self.swept_to) = (None, None, None);
+        (self.bound, self.unchecked_bytes_left, self.sweep) = (None, None, None);
         let (Some(mut last), Some((&[_, header], mut rest))) = (least, note.split_first_chunk()) else {
             least.inspect(|rank| self.entries.push((*rank, 1)));
             return Default::default();
         };
         if header & HAS_PAGES != 0 {
             self.unchecked_bytes_left = varint::take_signed(&mut rest);
-            self.swept_to = if header & IS_SWEPT != 0 { varint::take_signed(&mut rest) } else { None };
+            self.sweep = if header & IS_SWEPT != 0 { Sweep::take(&mut rest) } else { None };
         }
         let list = rest;
         self.entries.extend((0..header & !(HAS_PAGES | IS_SWEPT)).map(|_| {
@@ -194,9 +195,9 @@ impl<'a> RankHeaps<'a> {
             }
         }
         if let Some(left) = self.unchecked_bytes_left {
-            append(note, &[OF_RANKS, head_len | HAS_PAGES | self.swept_to.map_or(0, |_| IS_SWEPT)]);
+            append(note, &[OF_RANKS, head_len | HAS_PAGES | self.sweep.as_ref().map_or(0, |_| IS_SWEPT)]);
             varint::put_signed(note, left);
-            self.swept_to.inspect(|rank| varint::put_signed(note, *rank));
+            self.sweep.as_ref().inspect(|sweep| sweep.write(note));
         } else {
             append(note, &[OF_RANKS, head_len]);
         }
@@ -317,15 +318,15 @@ impl<'a> RankHeaps<'a> {
         if let Some(left) = &mut self.unchecked_bytes_left
             && sweep::is_large(index.rows(key))
         {
-            self.swept_to = sweep::advance(index, key, self.swept_to, left);
+            self.sweep.get_or_insert_default().advance::<RankPages>(index, key, left);
             return false;
         }
-        self.swept_to = None;
+        self.sweep = None;
         let (pages, mut sample) = (index.rows(key), Vec::new());
         let (size, one_in) = (pages.size(), (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64);
         for (page, copies) in pages.iter() {
             list::visit_page(page, |(rank, count)| {
-                if ((rank ^ rank >> 32) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX >> one_in.ilog2() {
+                if RankPages::hash(rank) <= u64::MAX >> one_in.ilog2() {
                     sample.push((rank, counts::multiply(count, copies)));
                 }
             });
@@ -342,8 +343,45 @@ impl<'a> RankHeaps<'a> {
     }
 }
 
+struct RankPages;
+
+impl Form for RankPages {
+    type Value<'a> = i64;
+    const WRITES_SINGLY: bool = false;
+
+    fn least(page: &[u8]) -> (&[u8], i64) {
+        (&page[..size_of::<i64>()], list::open_page(page).0)
+    }
+
+    fn read(pages: &Changes, _buffer: &mut Changes) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        for (page, copies) in pages.iter() {
+            list::visit_page(page, |(rank, count)| entries.push((rank, counts::multiply(count, copies))));
+        }
+        entries
+    }
+
+    fn hash(rank: i64) -> u64 {
+        ((rank ^ rank >> 32) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    fn net(entries: &mut Vec<Entry>) {
+        net_many(entries);
+    }
+
+    fn write(entries: &[Entry], mut file: impl FnMut(&[u8], i64)) {
+        let mut page = Vec::new();
+        for paged in entries.chunks(PAGE_VALUES_MAX) {
+            page.clear();
+            list::begin_page(paged[0].0, &mut page);
+            list::write(paged[0].0, paged, &mut page);
+            file(&page, 1);
+        }
+    }
+}
+
 /// As [`net`], for entries of which few may be left to sort.
-pub fn net_many(entries: &mut Vec<Entry>) {
+fn net_many(entries: &mut Vec<Entry>) {
     if entries.len() > PAGE_VALUES_MAX {
         let len = net_by_hash(entries);
         entries.truncate(len);

@@ -6,7 +6,6 @@
 mod changes;
 mod heap;
 mod list;
-mod sweep;
 
 pub use changes::{Extremes, Ranks, least};
 use freshet_plan::Type;
