@@ -36,7 +36,7 @@ We ran each of Courier's `--forever` shares in `engine_cost`, on 21 members with
 | 6 | 3 | 3.5 | 6.5 | 4 | 11 |
 | 21 | 5 to 7 | 8 to 10 | 21 to 26 | 8 to 13 | 32 |
 
-So a barrier costs the worst delay among its members, and **a team's size matters more than anything here**. The logs also showed four serial waits of our own.
+So a barrier costs the worst delay among its members, and **a team's size matters more than anything here**. The logs also showed five serial waits of our own.
 
 | Change | The wait that it removes | Its gain by itself |
 | --- | --- | --- |
@@ -55,6 +55,18 @@ Five workers of six threads took `--forever` at 300,000 events a second for 40 s
 | 3 | 350, 343, 330 | 782, 648, 653 | 60.1, 59.3, 59.0 |
 
 That is a tenth off the p99 for 3% more CPU time. The switches for these comparisons are in commit 1513f6b1. All seats are still one task, so that they need no new locks.
+
+## A stage waited for its slowest wake-up
+The pool gave each task to one sleeping thread, and a stage opens and closes each of six lanes in a task. So even an empty stage waited for about ten wake-ups, which we take to be why 1 ms of work took the slowest member 8 to 13 ms. A thread that has nothing left to do now takes over a task whose own thread has yet to wake up.
+
+Two workers of six threads ran the app events' views on four cores of a busy machine, for 10 s at 10,000 events a second. The figures are the mean stage's µs, in three pairs of runs. Their CPU time showed no clear change.
+
+| | Without | With |
+| --- | --- | --- |
+| As it is | 751, 929, 917 | 656, 771, 702 |
+| With a program spinning on two of the cores | 1,065, 1,012, 1,194 | 865, 922, 1,018 |
+
+One of the last three runs had a p99 of 582 ms, where all others had 170 to 220. We don't know why.
 
 ## What did not pay, or was not built
 - *Compressing frames between machines* is commit be176d32. LZ4 leaves 57% of Courier's payloads for 2.5 ns a byte, and Zstandard 47% for 4.7 ns. But the tunnels carried up to 830 MB a second, so by our estimate a byte costs about 6 ns from end to end, and LZ4 would only break even. It was not run. Try it where bandwidth is short or paid for.

@@ -34,6 +34,8 @@ pub struct Floor {
     pub hands: Hands<Handed>,
     pub shifts: BTreeMap<ShiftId, Shift>,
     running: Vec<Running>,
+    /// Those among them whose threads have yet to wake up.
+    pub unstarted: Vec<Due>,
     /// Counts the tasks and the shifts.
     serial: u64,
     pub times: ThreadTimes,
@@ -78,8 +80,8 @@ pub struct Due {
 
 impl Floor {
     pub fn new(threads: usize, hands: Hands<Handed>) -> Self {
-        let (shifts, running, serial, times) = Default::default();
-        Self { threads, hands, shifts, running, serial, times, counted: Instant::now() }
+        let (shifts, running, unstarted, serial, times) = Default::default();
+        Self { threads, hands, shifts, running, unstarted, serial, times, counted: Instant::now() }
     }
 
     pub fn open(&mut self, lanes: usize, own_hands: Option<Hands<Handed>>) -> (ShiftId, Vec<Arc<Probe>>) {
@@ -141,6 +143,25 @@ impl Floor {
         let (ticket, work) = shift.board.take(place);
         (shift.running, shift.served) = (shift.running + 1, now);
         Some(Due { post, ticket, work, probe: Arc::clone(&shift.probes[post.hand]) })
+    }
+
+    /// The task for a thread that has woken up, unless another has [taken it over](Floor::take_over).
+    pub fn start(&mut self, post: Post) -> Option<Due> {
+        self.unstarted.extract_if(.., |due| due.post == post).next()
+    }
+
+    /// Gives the idle thread that was at `awake` a task whose own thread has yet to wake up. That can take a virtual machine
+    /// milliseconds, and a stage would wait for the slowest of many such wake-ups.
+    pub fn take_over(&mut self, awake: Post) -> Option<Due> {
+        let may_take = !awake.is_fork && awake.hand < self.threads;
+        let index = self.unstarted.iter().position(|due| may_take && !due.post.is_fork)?;
+        let probe = Arc::clone(&self.shifts.get(&self.unstarted[index].post.shift)?.probes[awake.hand]);
+        let due = self.unstarted.remove(index);
+        let post = Post { hand: awake.hand, ..due.post };
+        self.hands.set_idle(due.post.hand, true);
+        self.hands.set_idle(post.hand, false);
+        self.running.iter_mut().filter(|running| running.post == due.post).for_each(|running| running.post = post);
+        Some(Due { post, probe, ..due })
     }
 
     fn of_teams(&self) -> impl Iterator<Item = &Running> {

@@ -29,7 +29,8 @@ struct Shared {
     schedules: Vec<Schedule>,
 }
 
-pub struct Handed(Pool, Due);
+/// Wakes a thread for its task.
+pub struct Handed(Pool, Post);
 
 /// Runs something that waits for another thread of the process. That time is no sign of a slow processor.
 pub fn waiting<T>(wait: impl FnOnce() -> T) -> T {
@@ -58,7 +59,7 @@ impl Pool {
     }
 
     pub(super) fn start_hands(count: usize, first_spare: usize) -> Hands<Handed> {
-        Hands::start(count, first_spare, |Handed(pool, due)| pool.work_on(due))
+        Hands::start(count, first_spare, |Handed(pool, post)| pool.work_at(post))
     }
 
     /// Without the spare ones.
@@ -82,7 +83,7 @@ impl Pool {
     /// Makes a change, and starts the tasks that are then due. It returns the one for the thread that was at `awake`, if any.
     pub(super) fn change(&self, mut awake: Option<Post>, change: impl FnOnce(&mut Floor)) -> Option<Due> {
         let (mut floor, mut own) = (self.floor(), None);
-        let mut others: Vec<(Sender<Handed>, Due)> = Vec::new();
+        let mut others: Vec<(Sender<Handed>, Post)> = Vec::new();
         floor.count_time();
         change(&mut floor);
         while let Some(due) = floor.next(awake) {
@@ -91,19 +92,22 @@ impl Pool {
             {
                 own = Some(due);
             } else {
-                others.push((floor.hands_of(due.post).expect("it was just given one").inbox(hand), due));
+                others.push((floor.hands_of(due.post).expect("it was just given one").inbox(hand), due.post));
+                floor.unstarted.push(due);
             }
         }
+        let own = own.or_else(|| floor.take_over(awake?));
         drop(floor);
-        for (inbox, due) in others {
-            inbox.send(Handed(self.clone(), due)).expect("no task panics");
+        for (inbox, post) in others {
+            inbox.send(Handed(self.clone(), post)).expect("no task panics");
         }
         own
     }
 
     /// Runs a task on this thread, and then whatever is due.
-    fn work_on(&self, first: Due) {
-        let (mut next, mut since) = (Some(first), (Instant::now(), thread_cpu_time()));
+    fn work_at(&self, post: Post) {
+        let mut next = self.floor().start(post);
+        let mut since = (Instant::now(), thread_cpu_time());
         while let Some(Due { post, ticket, work, probe }) = next {
             let followers = work(&probe, &ticket.need);
             let (wall, cpu) = std::mem::replace(&mut since, (Instant::now(), thread_cpu_time()));

@@ -73,3 +73,22 @@ fn a_paused_engine_holds_up_no_other() {
     drop((ends, pause));
     paused.finish();
 }
+
+#[test]
+fn a_task_does_not_wait_for_a_thread_that_never_wakes_up() {
+    let (pool, (done, is_done)) = (Pool::new(2, 0), channel());
+    let crew = Crew::new(&pool, 1, false);
+    let first = add(&crew, 1, 1, LONG);
+    let work = Box::new(move |_: &_, _: &_| done.send(()).map(|()| Vec::new()).unwrap());
+    let urgency = Urgency { epoch: Some(Epoch(1)), nanos: Reverse(LONG) };
+    let mut floor = pool.floor();
+    floor.add(crew.shift, vec![Task { urgency, need: Need::Nothing, work }]);
+    // Its thread is not told of it.
+    let due = floor.next(None).unwrap();
+    floor.unstarted.push(due);
+    drop((floor, first));
+    is_done.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+    crew.finish();
+    let _both = add(&crew, 2, 2, LONG);
+    assert_eq!(running(&crew), 2);
+}
