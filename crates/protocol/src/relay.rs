@@ -4,11 +4,16 @@
 //! durable relies on it. It lets a generation *resume* after the checkpoint, and if any of it is missing, the next one starts from
 //! the checkpoint and replays the log.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::step::Step;
 use crate::{Address, Epoch, Extent, Generation, Rank, Vnode};
+
+/// A stop or a fork waits this long for the members to save what they have relayed. Going back to the store would take longer.
+pub const SAVE_BEFORE_STOP_MAX: Duration = Duration::from_secs(20);
 
 /// Send what has changed up to the end of this epoch, once it has finished.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

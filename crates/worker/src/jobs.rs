@@ -315,7 +315,7 @@ impl Worker {
             (step, None, None, Instant::now());
         self.give_up_part();
         let save = self.plan_save(SaveOrder::urgent(step));
-        self.computed(self.generation, Outcome::Captured(Save { summation: None, ..save }.of_tails()));
+        self.computed(self.generation, Outcome::Captured(save.of_tails()));
     }
 
     fn plan_save(&mut self, order: SaveOrder) -> Save {
@@ -338,7 +338,7 @@ impl Worker {
             after,
             upto,
             tails: (relayed > after).then(tails),
-            summation: None,
+            summation: member.relaying.summation,
             late_rows: member.pipeline.late_rows(upto),
             chain_links_max: order.compact.then_some(links_max),
             is_moving: order.is_moving,

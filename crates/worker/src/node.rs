@@ -200,7 +200,7 @@ async fn work(
                     }
                     leader.send(&mut worker.network, Message::Report(Report::Heartbeat(vitals.into())));
                 }
-                if worker.lost_since.is_some_and(|since| now - since > LAST_WORDS) {
+                if worker.lost_since.is_some_and(|since| now - since > LAST_WORDS && !worker.must_save_tails(now - since)) {
                     return Exit::EngineLost;
                 }
                 worker.exit |= worker.progress.draining && now - leader_heard > LEADERLESS_EXIT;

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::control::{Assignment, Fault};
+use freshet_protocol::engine::Summation;
 use freshet_protocol::peer::{Body, Envelope};
-use freshet_protocol::relay::{Delta, Link, RelayOrder, Relayed};
+use freshet_protocol::relay::{Delta, Link, RelayOrder, Relayed, SAVE_BEFORE_STOP_MAX};
 use freshet_protocol::step::Step;
 use freshet_protocol::{Address, Epoch, Extent, Kind, Message, ObjectKey, Peer, Rank, Vnode};
 use futures::future::BoxFuture;
@@ -49,6 +50,8 @@ pub struct Relaying {
     /// The newest that all members have reported, and the one before it.
     pub settled: [Step; 2],
     pub newest_settled: Option<Relayed>,
+    /// For a save that can't ask the engine.
+    pub summation: Option<Summation>,
     /// Whom it has sent anything.
     pub dialed: BTreeSet<Address>,
     /// When it last asked for tails or got some, and how often it has asked since it got any.
@@ -60,6 +63,7 @@ pub struct Changes {
     after: Step,
     order: RelayOrder,
     sections: Vec<(Vnode, Bytes)>,
+    summation: Option<Summation>,
 }
 
 /// What one message has of a relay. It is for the heirs at these positions in [`RelayOrder::heirs`].
@@ -183,12 +187,18 @@ impl Worker {
         let after = relaying.captured;
         relaying.is_running = true;
         Some(Box::new(move |engine| {
-            Outcome::Relaying(Changes { after, sections: engine.save(after, order.epoch.into(), &[]), order })
+            Outcome::Relaying(Changes {
+                after,
+                sections: engine.save(after, order.epoch.into(), &[]),
+                order,
+                summation: engine.summation(),
+            })
         }))
     }
 
-    pub(crate) fn pack_relay(&mut self, Changes { after, order, sections }: Changes) {
+    pub(crate) fn pack_relay(&mut self, Changes { after, order, sections, summation }: Changes) {
         let Some(member) = &mut self.member else { return };
+        member.relaying.summation = summation;
         let (epoch, has_threads) = (order.epoch, self.config.cache.is_some());
         let object = ObjectKey { kind: Kind::State, born: epoch, nonce: self.store.nonce() };
         let batches = stream::iter(batches(&member.assignment, &order, sections))
@@ -248,6 +258,15 @@ impl Worker {
         if let Some((relayed, _)) = member.relaying.unreported.take_if(has_all) {
             member.relaying.reported = Some(relayed);
         }
+    }
+
+    /// Whether a worker whose engine has been lost for this long should stay. The view at fault is about to be stopped or
+    /// forked off, and without this worker's tails all members would then go back to the store.
+    pub(crate) fn must_save_tails(&self, lost_for: Duration) -> bool {
+        let Some(member) = self.member.as_ref().filter(|_| lost_for < SAVE_BEFORE_STOP_MAX) else { return false };
+        // An operator that has outgrown the memory may have left none to pack with.
+        matches!(member.fault, Some(Fault::Costly(_) | Fault::Broken(_) | Fault::BrokenTable(_)))
+            && member.relaying.reported.is_some_and(|relayed| Step::from(relayed.epoch) > member.committed[0])
     }
 
     pub(crate) fn settle_relay(&mut self, relayed: Relayed) {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use freshet_protocol::Epoch;
 use freshet_protocol::backlog::OwedToSinks;
 use freshet_protocol::control::{Fault, Order, SaveOrder};
-use freshet_protocol::relay::{Relayed, Resume};
+use freshet_protocol::relay::{Relayed, Resume, SAVE_BEFORE_STOP_MAX};
 use tokio::time::Instant;
 
 use super::{Known, Steering};
@@ -27,8 +27,6 @@ const LOST_AFTER: Duration = Duration::from_secs(3);
 const LARGE_EPOCH: Duration = Duration::from_secs(2);
 /// Relays go on for this long while a checkpoint is being written. Without them, admission soon holds producers back.
 const SAVING_MAX: Duration = Duration::from_secs(15);
-/// A stop or a fork waits this long for the members to save what they have relayed.
-const SAVE_BEFORE_STOP_MAX: Duration = Duration::from_secs(10);
 /// A team that was refused a split relays nothing for this long.
 const SPLIT_PAUSE: Duration = Duration::from_secs(30);
 

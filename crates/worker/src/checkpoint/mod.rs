@@ -126,6 +126,8 @@ pub struct Captured {
     journal_bytes: u64,
     /// As [`merge::is_cheaper_than_rewriting`].
     may_merge: bool,
+    /// Whether the epochs stand still until it is written, so that all threads may pack it.
+    is_awaited: bool,
 }
 
 /// Our part of a checkpoint that the log may or may not come to name.
@@ -203,7 +205,11 @@ impl Save {
     pub fn of_tails(mut self) -> Captured {
         assert_eq!(self.tails.as_ref().map(|(relayed, _)| *relayed), Some(self.upto), "the tails have all changes");
         self.settle_shared();
-        Captured { save: Save { changed_bytes: 0, chain_links_max: None, ..self }, ..Captured::default() }
+        Captured {
+            save: Save { changed_bytes: 0, chain_links_max: None, ..self },
+            is_awaited: true,
+            ..Captured::default()
+        }
     }
 
     pub fn capture(mut self, engine: &mut dyn Engine) -> ControlFlow<Captured, Capturing> {
@@ -248,6 +254,7 @@ impl Capturing {
         let is_cheaper = |links_max| merge::is_cheaper_than_rewriting(save.changed_bytes, state_bytes, links_max);
         ControlFlow::Break(Captured {
             may_merge: !is_any_leaving && save.tails.is_none() && save.chain_links_max.is_some_and(is_cheaper),
+            is_awaited: false,
             save,
             sections,
             flushes: capture.jobs,
@@ -320,14 +327,15 @@ impl Captured {
         }
         let (mut pieces, mut shares) = (Vec::from_iter(pieces), Vec::new());
         pieces.sort_by_key(|(vnode, _)| destination.arrangement.position_of(*vnode));
-        let packers = destination.packers.min(((section_bytes + tail_bytes) / PACKER_BYTES_MIN) as usize);
+        let packers = (destination.packers << u8::from(self.is_awaited))
+            .min(((section_bytes + tail_bytes) / PACKER_BYTES_MIN) as usize);
         let share = pieces.len().div_ceil(packers.max(1));
         while !pieces.is_empty() {
             let (packer, pieces) =
                 (Packer::new(changed_bytes + tail_bytes), pieces.drain(..share.min(pieces.len())).collect());
             shares.push(crate::aside::on_own_thread(
                 packers > 0,
-                tail_bytes > 0,
+                tail_bytes > 0 && !self.is_awaited,
                 packing::pack(packer, pieces, summation, destination.arrangement.clone()),
             ));
         }
