@@ -8,6 +8,7 @@ from record import View
 from workload import hospital
 
 from .common import WORKERS, leader, scenario, settled, status
+from .runaways import SLOW, expect_rows, stopped, stuck
 
 
 async def add_large_state(traffic):
@@ -62,3 +63,26 @@ async def lost_relays(cluster, traffic, rng):
         traffic.record.counts["files lost with the power"] += 0 if has_power else lose_unsynced(cluster.folder)
         cluster.start(*cluster.machines)
     await settled(cluster, traffic)
+
+
+@scenario(threads=2)
+async def runaway_between_relays(cluster, traffic, rng):
+    """A view spins, and is forked off. The team must save what it has relayed, and not go back before that."""
+    clients = traffic.clients
+    await clients.must(f"""
+        CREATE TABLE sizes (id INT PRIMARY KEY, n INT) WITH (on_conflict = 'replace');
+        CREATE MATERIALIZED VIEW spins AS SELECT sum({SLOW}) AS n FROM sizes""")
+    await add_large_state(traffic)
+    for _ in range(2):
+        await between_relays(cluster, traffic, rng)
+        before = (await status(traffic))["checkpoint_epoch"]
+        epoch = (await clients.must("INSERT INTO sizes VALUES (1, 900000)"))["epoch"]
+        while (now := await status(traffic))["checkpoint_epoch"] == before:
+            await sleep(0.05)
+        if now["checkpoint_epoch"] >= epoch:
+            traffic.record.breach("recovery", f"the team went back to epoch {before}, and saved none before {epoch}")
+        while not await stopped(traffic) | await stuck(traffic):
+            await sleep(0.2)
+        await clients.must("INSERT INTO sizes VALUES (1, 3)")
+        epoch = (await clients.must("ALTER MATERIALIZED VIEW spins RESUME"))["epoch"]
+        await expect_rows(traffic, "SELECT n FROM spins", epoch, [[3]])

@@ -12,7 +12,7 @@ BINARY = str(ROOT / "target/release/freshet")
 # The tests of these crates only compute, so a busy machine changes none of their results.
 COMPUTING_CRATES = {"dataflow", "kernel", "operators", "rows", "rowstore", "scalar", "sharing", "sim", "sql", "state"}
 # Those of the audit's scenarios that judge no speeds, and whose faults need no luck to land.
-AUDITS = ["two_at_once", "storm_in_a_hurry", "blackouts", "power_cuts", "lost_successors", "lost_relays", "revolving_door", "backup", "churning_views", "torn_ddl", "failing_view"]
+AUDITS = ["two_at_once", "storm_in_a_hurry", "blackouts", "power_cuts", "lost_successors", "lost_relays", "runaway_between_relays", "revolving_door", "backup", "churning_views", "torn_ddl", "failing_view"]
 # The shortest scenarios of the promise check.
 PROMISES = ["snapshots", "event_time", "migrations", "history", "expiry", "constraints"]
 # These also run on workers of several threads, which race. That is the default for users, and most tests have one thread.

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use freshet_protocol::control::Inheritance;
+use freshet_protocol::control::{Inheritance, Pace};
 use freshet_protocol::index::Chain;
 use freshet_protocol::step::Step;
 use freshet_protocol::{Extent, Vnode};
@@ -36,6 +36,8 @@ const ROUND: Duration = Duration::from_secs(1);
 /// That falls to one part in so many as it gets from the first of these shares of busy time to the second.
 const BUSY_PARTS: f32 = 8.0;
 const BUSY: [f32; 2] = [0.6, 0.8];
+/// Idle threads count as spare time only beyond this share of all, since loading also keeps the lanes from their tasks.
+const IDLE_THREADS_MARGIN: f32 = 0.2;
 /// The tails' peak is remembered for about so many rounds, which span several checkpoints.
 const TAIL_ROUNDS: u64 = 200;
 
@@ -166,7 +168,9 @@ impl Copies {
     }
 
     /// At each heartbeat.
-    pub fn note_busy(&mut self, busy: f32) {
+    pub fn note_pace(&mut self, pace: Pace, threads: u16) {
+        // A worker of several threads nearly always has some task running, though half of them may idle.
+        let busy = pace.busy.min(pace.busy_threads / f32::from(threads) + IDLE_THREADS_MARGIN);
         self.busy += (busy - self.busy) / 8.0;
     }
 

@@ -463,7 +463,7 @@ impl Worker {
         }
         self.housekeeping.at_heartbeat(now, is_at_ease, is_idle, &mut self.chores);
         self.note_cache();
-        self.copies.note_busy(pace.busy);
+        self.copies.note_pace(pace, self.config.threads);
         // Input that is read ahead queues behind the member's own vnodes, and nothing waits for it until they have come.
         let stuck = self
             .member
