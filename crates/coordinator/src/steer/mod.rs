@@ -259,9 +259,8 @@ impl Steering {
             .saving
             .and_then(|save| self.roster.checkpoint(save.step, ledger, self.doctor.essential_bytes))
             .map(Arc::new);
-        if let Some(save) = self.saving.filter(|_| checkpoint.is_some()) {
-            self.save_times.note((now - self.last_save).saturating_sub(save.spread));
-            [self.roster.usual_pause, _] = self.save_times.usual();
+        if let Some(save) = self.saving.filter(|_| checkpoint.is_some() && !self.relays.are_being_saved(ledger)) {
+            self.note_save_time((now - self.last_save).saturating_sub(save.spread));
         }
         records.extend(checkpoint.clone().map(ReplicaRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.newest_checkpoint()));

@@ -59,7 +59,9 @@ impl Steering {
                     Preload::Done => {
                         let waited = now - *moving.preloaded.get_or_insert(now);
                         let must_serve = self.twin.is_some_and(|twin| twin.needs_cover) && waited < COVER_WAIT_MAX;
-                        moving.last_epoch = (self.saving.is_none() && !must_serve).then_some(self.dispatched);
+                        let is_drained = self.relays.are_drained() || self.dispatched <= ledger.checkpoint.epoch;
+                        let is_ready = self.saving.is_none() && is_drained && !must_serve;
+                        moving.last_epoch = is_ready.then_some(self.dispatched);
                     }
                     Preload::Stuck(joiners) => {
                         tracing::warn!(?joiners, "going on without joiners that can't load their vnodes");

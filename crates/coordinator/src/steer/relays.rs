@@ -15,7 +15,7 @@ use freshet_protocol::control::{Fault, Order, SaveOrder};
 use freshet_protocol::relay::{Relayed, Resume, SAVE_BEFORE_STOP_MAX};
 use tokio::time::Instant;
 
-use super::{Known, Steering};
+use super::{Known, Move, Steering};
 use crate::log::{Checkpoint, Members, ReplicaLedger};
 use crate::seal::Admission;
 
@@ -30,6 +30,8 @@ const SAVING_MAX: Duration = Duration::from_secs(15);
 /// A team that was refused a split relays nothing for this long.
 const SPLIT_PAUSE: Duration = Duration::from_secs(30);
 
+const CHECKPOINTS_TO_DRAIN: u8 = 2;
+
 /// For one generation.
 #[derive(Default)]
 pub struct Relays {
@@ -39,6 +41,8 @@ pub struct Relays {
     settled: Option<Relayed>,
     /// For how long the busiest member has computed in the relayed epochs since the last checkpoint was ordered.
     work: Duration,
+    /// As [`Relays::are_drained`].
+    checkpoints_until_drained: u8,
     paused_until: Option<Instant>,
     /// Since when a stop has waited for a checkpoint.
     stopping_since: Option<Instant>,
@@ -63,6 +67,18 @@ impl Relays {
     /// A checkpoint is in the log.
     pub fn committed(&mut self) {
         self.stopping_since = None;
+        self.checkpoints_until_drained = self.checkpoints_until_drained.saturating_sub(1);
+    }
+
+    /// Whether a move may pause. The checkpoint after a run of relays is large, and the new owners load it while the next is
+    /// being written.
+    pub fn are_drained(&self) -> bool {
+        self.checkpoints_until_drained == 0
+    }
+
+    /// Whether the checkpoint that is being written has long tails. Its time then says nothing of the next one's.
+    pub fn are_being_saved(&self, ledger: &ReplicaLedger) -> bool {
+        self.checkpoints_until_drained == CHECKPOINTS_TO_DRAIN || ledger.start_epoch() > ledger.checkpoint.epoch
     }
 
     /// The epoch of the last that was ordered.
@@ -106,7 +122,11 @@ impl Steering {
         let Some(relayed) = known.filter(is_news).max_by_key(|it| it.epoch) else { return };
         self.relays.settled = Some(relayed);
         ledger.members.workers.iter().for_each(|worker| self.roster.order_member(worker, Order::Relayed(relayed)));
-        if self.relays.ordered.is_none() {
+        if let Some((_, ordered, _)) = self.relays.ordered {
+            // A move's last checkpoint would be about as large.
+            self.note_save_time(now - ordered);
+        } else {
+            self.relays.checkpoints_until_drained = CHECKPOINTS_TO_DRAIN;
             // It was an earlier leader's. A checkpoint comes next, since members may be in the middle of one.
             (self.relays.ordered, self.relays.work) =
                 (Some((relayed.epoch, self.last_save, None)), self.config.relayed_for);
@@ -149,7 +169,10 @@ impl Steering {
         let may_go_on = match self.saving {
             Some(save) => now - self.last_save < SAVING_MAX && self.relays.saved(ledger) >= save.step.epoch,
             None => {
-                !self.is_rebalancing()
+                // Loading a joiner may take a minute, and frequent checkpoints are of use only for the end of that.
+                let is_loading =
+                    |it: &Move| it.preloaded.is_none() && !self.preloads.are_hosted(it.round, &self.roster);
+                (!self.is_rebalancing() || self.catch_up.is_none() && self.moving.as_ref().is_some_and(is_loading))
                     && now - self.last_save < self.config.relayed_for
                     && self.relays.work < self.config.relayed_for / 2
                     && self.dispatched.0 < ledger.checkpoint.epoch.0 + EPOCHS_MAX
@@ -159,6 +182,9 @@ impl Steering {
         };
         if may_go_on && is_due && !self.relays.is_open(ledger) && self.dispatched > self.relays.saved(ledger) {
             self.order_relay(now, ledger, self.dispatched);
+            if self.saving.is_none() {
+                self.relays.checkpoints_until_drained = CHECKPOINTS_TO_DRAIN;
+            }
         }
         may_go_on && self.saving.is_none()
     }

@@ -34,7 +34,7 @@ pub struct SaveTimes {
 impl SaveTimes {
     const KEPT: usize = 8;
 
-    pub fn note(&mut self, took: Duration) {
+    fn note(&mut self, took: Duration) {
         self.times.truncate(Self::KEPT - 1);
         self.times.push_front([took, took.saturating_sub(self.backlog_age)]);
     }
@@ -58,6 +58,11 @@ impl Steering {
     pub fn idle_in_handover(&self) -> Duration {
         // Other checkpoints take longer under load, since they compete with later epochs.
         self.save_times.usual()[1].min(OPTIONAL_PAUSE_MAX)
+    }
+
+    pub(super) fn note_save_time(&mut self, took: Duration) {
+        self.save_times.note(took);
+        [self.roster.usual_pause, _] = self.save_times.usual();
     }
 
     /// Whether the store keeps refusing the checkpoint that is being written.
@@ -84,7 +89,8 @@ impl Steering {
             || members().any(|known| known.vitals.has_news_for_sinks);
         let saved = self.relays.saved(ledger);
         let last_save = self.relays.last_ordered().map_or(self.last_save, |relayed| relayed.max(self.last_save));
-        let has_news = admission.has_unsaved() || is_awaited || saved > ledger.checkpoint.epoch;
+        let has_news =
+            admission.has_unsaved() || is_awaited || saved > ledger.checkpoint.epoch || !self.relays.are_drained();
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
