@@ -4,7 +4,8 @@
 //! epoch, so they are a log of their own and not a journaled table.
 //!
 //! A *floor* is an epoch after which nothing is missing. There is one for all views, raised by age, and one for each
-//! view that has overrun its budget. A whole section carries them, so the next owner is as honest as the last.
+//! view that has overrun its budget. A whole section carries them, so the next owner is as honest as the last. Any other that
+//! has changes carries the first.
 
 mod archive;
 mod pieces;
@@ -529,6 +530,29 @@ mod tests {
         assert!(section.len() < 100);
         next.load(vnode, true, CheckedSections::new(&[section.into()]).unwrap());
         assert!(next.changes(&ViewSet::from_iter([view]), Epoch(0), Epoch(2)).is_none());
+    }
+
+    #[test]
+    fn a_joiner_keeps_only_the_changes_of_a_chain_that_have_not_aged() {
+        let (view, vnode, row, all) = (ViewId(1), Vnode(7), [0; 1000], [true; freshet_protocol::VNODES + 1]);
+        let [mut owner, mut at_once, mut following] = [(); 3].map(|()| History::default());
+        owner.restart(Epoch(0), &[], &all);
+        let mut chain = Vec::<Bytes>::new();
+        for second in 1..=1000 {
+            owner.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second));
+            owner.record(view, Epoch(second), &[(vnode, &row[..], 1)]);
+            chain.extend(owner.save(Epoch(second - 1), Epoch(second), &[]).map(|(_, section)| section.into()));
+            owner.forget(Epoch(second));
+            following.load(vnode, false, CheckedSections::new(&chain[chain.len() - 1..]).unwrap());
+        }
+        at_once.load(vnode, true, CheckedSections::new(&chain).unwrap());
+        for mut joiner in [at_once, following] {
+            assert!(joiner.footprint() < 70_000, "{} bytes", joiner.footprint());
+            joiner.restart(Epoch(1000), &[vnode], &all);
+            let views = ViewSet::from_iter([view]);
+            assert_eq!(joiner.changes(&views, Epoch(935), Epoch(1000)).unwrap().len(), 65);
+            assert!(joiner.changes(&views, Epoch(900), Epoch(1000)).is_none());
+        }
     }
 
     #[test]

@@ -51,27 +51,33 @@ impl<'a> Item<'a> {
     }
 }
 
-/// A vnode's sections, which are known to be well formed. They are copies, so as not to hold on to the state's sections.
+/// Those of a vnode's sections that have not aged. They are well formed, and are copies, so as not to hold on to the state's.
 pub struct CheckedSections {
     sections: Vec<Vec<u8>>,
     newest: Epoch,
+    /// The highest that they state for all views.
+    floor: Epoch,
 }
 
 impl CheckedSections {
     pub fn new(sections: &[Bytes]) -> Result<Self, Malformed> {
-        let mut newest = Epoch(0);
-        for section in sections {
-            let mut rest = &section[..];
+        let (mut newest, mut floor, mut unaged) = (Epoch(0), Epoch(0), Vec::new());
+        for section in sections.iter().rev().filter(|section| !section.is_empty()) {
+            let (mut rest, mut has_aged, later_floor) = (&section[..], true, floor);
             while !rest.is_empty() {
                 let item = Item::take(&mut rest).ok_or_else(|| Malformed("recent changes are cut short".into()))?;
-                if let Item::Change(_, _, change) = item {
-                    Changes::check(change)?;
+                match item {
+                    Item::Change(_, _, change) => _ = Changes::check(change)?,
+                    Item::Floor(None, epoch) => floor = floor.max(epoch),
+                    Item::Floor(Some(_), _) => {}
                 }
+                has_aged &= item.epoch() <= later_floor;
                 newest = newest.max(item.epoch());
             }
+            unaged.extend((!has_aged).then(|| section.to_vec()));
         }
-        let sections = sections.iter().filter(|section| !section.is_empty()).map(|section| section.to_vec());
-        Ok(Self { sections: sections.collect(), newest })
+        unaged.reverse();
+        Ok(Self { sections: unaged, newest, floor })
     }
 }
 
@@ -203,9 +209,14 @@ impl History {
                 }
             }
         }
-        Item::Floor(None, self.floor).write(floors);
-        for (section, _) in sections.iter_mut().zip(is_wanted).filter(|(_, is_wanted)| **is_wanted && *needs_floors) {
-            section.extend_from_slice(floors);
+        for (section, _) in sections.iter_mut().zip(is_wanted).filter(|(_, is_wanted)| **is_wanted) {
+            if *needs_floors {
+                section.extend_from_slice(floors);
+            }
+            // A chain may reach back for most of an hour. By this, whoever loads it passes over what has aged.
+            if *needs_floors || !section.is_empty() && self.floor > Epoch(0) {
+                Item::Floor(None, self.floor).write(section);
+            }
         }
         true
     }
@@ -224,7 +235,8 @@ impl History {
         if !checked.sections.is_empty() {
             let sections = self.loaded.entry(vnode).or_default();
             // A copy may follow its owner for ever, so it lets go of what has aged.
-            let has_aged = |section: &&Vec<u8>| Item::all(section).all(|item| item.epoch() <= self.floor);
+            let floor = self.floor.max(checked.floor);
+            let has_aged = |section: &&Vec<u8>| Item::all(section).all(|item| item.epoch() <= floor);
             sections.drain(..sections.iter().take_while(has_aged).count());
             sections.extend(checked.sections);
         }
@@ -313,6 +325,7 @@ impl History {
                             let log = self.views.entry(view).or_default();
                             log.floor = log.floor.max(epoch);
                         }
+                        Item::Change(_, epoch, _) if epoch <= self.floor => {}
                         Item::Change(view, epoch, change) => {
                             self.sizes[vnode.index()] += size_of::<Vnode>() + change.len();
                             let (epochs, run) = by_view.entry(view).or_default();
