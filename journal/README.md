@@ -1160,3 +1160,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5392](5392-two-faults-behind-one-flaky-case.md) Two faults behind one flaky case
 - [5400](5400-one-pool-of-threads-for-each-process.md) One pool of threads and one speed for each process
 - [5482](5482-one-entry-for-each-counted-value.md) One entry for each counted value, measured and not kept
+- [5521](5521-recovery-with-relays.md) What a fault costs with relays
