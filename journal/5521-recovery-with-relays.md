@@ -29,10 +29,18 @@ A first run at 3 GiB was lost, since the script's events ran out just short of t
 - **Copies grow in the time of idle threads.** A worker of several threads nearly always has a task running, so it counted as fully busy, and made its copies at an eighth of the rate. This follows from the code, and was not timed.
 - **A worker whose operator can't be interrupted saves its tails before it restarts.** Otherwise the fork of that view sends its whole team back to the store. That happened in two of the three runs of [5191](5191-300-cores-with-shared-threads-and-the-planner.md). The save before a fork now sums, on all threads. With 300 MB of state it took 0.5 s.
 
-RESULTS
-
 ## Bytes and CPU time
-BYTES
+Courier's `--forever` ran for 400 s at 5,000 events a second on three workers of two threads. The builds of a pair ran at the same time. The figures are the workers', for each event, from 300 s to 390 s unless they say otherwise.
+
+| | 8af3d21d | Relays, with zstd's level 1 | Copies without relays, 120 s to 330 s | Relays with level -4, 120 s to 330 s |
+| --- | --- | --- | --- | --- |
+| Bytes written to the store | 1,950 | 566 | 1,350 | 447 |
+| Bytes relayed | | 1,340 | | 1,280 |
+| Bytes read from the store | 39 | 330 | 1,810 | 720 |
+| CPU time, µs | | | 338 | 319 |
+
+**That is 29% of 8af3d21d's bytes, and not a quarter.** A flood of plain Courier wrote 170 to 236 bytes an event, where the study of 8af3d21d has 471 to 640.
+From 120 s to 330 s, relays of level 1 took about 1,080 bytes. So workers send about 1,500 bytes where copies alone sent 1,350, and receive about as much as before. The first pair's builds differ in too much else to compare their CPU times.
 
 Of the sums' bytes, 28% are the views' recent changes, and 4% are removals of keys. Sorting the records saved 2%, zstd's level 3 saved 6%, and level 6 saved 13%. None was worth its CPU time.
 
