@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
@@ -84,8 +85,8 @@ pub(super) struct TableWrites {
     pub version: Arc<Version>,
     /// The earliest epoch at which an [`Expected`] row was read.
     pub read: Option<Epoch>,
-    /// The earliest epoch at which a row was read `FOR UPDATE`.
-    pub locked: Option<Epoch>,
+    /// Where the rows that were read `FOR UPDATE` are in the log, and at which epoch each was read.
+    locked: Vec<(Range<usize>, Epoch)>,
     /// The earliest time at which one of those rows expires.
     pub expires: Option<Timestamp>,
     log: Vec<u8>,
@@ -107,6 +108,7 @@ impl Clone for TableWrites {
         memory.force(self.bytes());
         TableWrites {
             version,
+            locked: self.locked.clone(),
             log: self.log.clone(),
             latest: self.latest.clone(),
             hasher: self.hasher.clone(),
@@ -121,7 +123,7 @@ impl TableWrites {
         TableWrites {
             version,
             read: None,
-            locked: None,
+            locked: Vec::new(),
             expires: None,
             log: Vec::new(),
             latest: HashTable::new(),
@@ -157,6 +159,22 @@ impl TableWrites {
         record.write(&mut self.log);
     }
 
+    /// The records from this position on are of rows that were read `FOR UPDATE`.
+    pub fn note_locked(&mut self, start: usize, epoch: Epoch) {
+        self.locked.push((start..self.end(), epoch));
+    }
+
+    /// The stored keys that were read `FOR UPDATE`, by the epoch at which they were.
+    pub fn locked_keys(&self) -> BTreeMap<Epoch, Vec<&[u8]>> {
+        let mut keys = BTreeMap::<_, Vec<_>>::new();
+        for (range, epoch) in &self.locked {
+            let locked = records(&self.log[range.clone()]).map(|(_, record)| record);
+            let stored = locked.filter(|record| !matches!(record.expected, Expected::Anything | Expected::New));
+            keys.entry(*epoch).or_default().extend(stored.map(|record| record.key));
+        }
+        keys
+    }
+
     /// Returns where the key's last record began until now.
     fn index(&mut self, key: &[u8], position: usize) -> Option<usize> {
         if key.is_empty() {
@@ -177,6 +195,7 @@ impl TableWrites {
 
     /// Takes back what was written from this position on.
     pub fn truncate(&mut self, end: usize) {
+        self.locked.retain(|(records, _)| records.end <= end);
         let log = std::mem::take(&mut self.log);
         (self.latest, self.has_overwritten) = Default::default();
         records(&log[..end]).for_each(|(_, record)| self.push(record));

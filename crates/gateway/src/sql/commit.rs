@@ -362,10 +362,16 @@ impl Commit {
         }
         let (mut expires, mut taken) = (None, None);
         for Part { id, table, writes, .. } in self.parts.iter().filter(|part| part.writes.read.is_some()) {
-            if let Some(snapshot) = self.snapshot.or(writes.locked) {
-                let keys = checked_keys(&self.running, writes, |it| it.expected != Expected::New).await?;
+            let all;
+            let unwritten_since = if let Some(snapshot) = self.snapshot {
+                all = checked_keys(&self.running, writes, |it| it.expected != Expected::New).await?;
+                BTreeMap::from([(snapshot, Vec::from_iter(all.iter().map(|key| &key[..])))])
+            } else {
+                writes.locked_keys()
+            };
+            for (epoch, keys) in unwritten_since {
                 for hashes in Vec::from_iter(keys.iter().map(|key| hash_key(key))).chunks(STATEMENT_KEYS_MAX) {
-                    if uplink.last_rival_write(*id, hashes.to_vec()).await.map_err(unanswered)? > snapshot {
+                    if uplink.last_rival_write(*id, hashes.to_vec()).await.map_err(unanswered)? > epoch {
                         return Err(conflict(&format!(
                             "others have written a row of \"{}\" that it writes",
                             table.name

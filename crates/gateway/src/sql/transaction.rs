@@ -336,7 +336,7 @@ impl Session {
         let writes = Arc::make_mut(self.transaction.tables.get_mut(&id).expect("it was just added"));
         let held_elsewhere = held - writes.bytes();
         writes.read = writes.read.into_iter().chain(expectations.as_ref().map(|it| it.epoch)).min();
-        writes.locked = writes.locked.or(write.is_lock.then_some(rows.epoch));
+        let locked_at = write.is_lock.then_some(rows.epoch);
         let expires = expectations.as_ref().and_then(|it| it.stored.expires);
         writes.expires = writes.expires.into_iter().chain(expires).min();
         let codec = Codec::rows(&types_of(table));
@@ -362,6 +362,9 @@ impl Session {
             }
             writes.memory.resize_patiently(bytes).await?;
             tokio::task::yield_now().await;
+        }
+        if let Some(epoch) = locked_at {
+            writes.note_locked(end, epoch);
         }
         Ok(written)
     }

@@ -55,6 +55,15 @@ async fn of_two_transactions_that_lock_one_row_only_the_first_commits() {
         one.gets(&format!("SELECT * FROM {refused}"), "0A000").await;
     }
     one.gets("SELECT b.dock FROM docks d JOIN bookings b ON b.dock = d.id FOR UPDATE OF d", "2").await;
+
+    // Only what others do to a row after it was locked is a conflict.
+    for (touched_later, commit) in [(0, ""), (2, "40001"), (3, "40001")] {
+        one.gets("BEGIN; SELECT n FROM docks WHERE id = 2 FOR UPDATE", "5").await;
+        other.gets("SELECT n FROM docks WHERE id = 3 FOR UPDATE; UPDATE docks SET n = 3 WHERE id = 3", "3").await;
+        one.gets("SELECT n FROM docks WHERE id = 3 FOR UPDATE", "3").await;
+        other.run(&format!("UPDATE docks SET n = n WHERE id = {touched_later}")).await;
+        one.gets("COMMIT", commit).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
