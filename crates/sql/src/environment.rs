@@ -36,6 +36,8 @@ pub struct Environment<'a> {
     pub reads_statement_time: Cell<bool>,
     /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
     pub evaluate: &'a Evaluate<'a>,
+    /// For the steps that read tables or views. Without it, they are refused.
+    pub recursions: RefCell<Option<crate::Recursions>>,
 }
 
 /// A new session that may see everything, and that can't run a recursion.
@@ -53,6 +55,7 @@ impl Default for Environment<'_> {
             reads_statement_time: Cell::default(),
             random_uuid: || Value::Null,
             evaluate: &|_| Err(Error::unsupported("recursion")),
+            recursions: RefCell::default(),
         }
     }
 }

@@ -24,6 +24,7 @@ mod system;
 
 use freshet_plan::{Catalog, Expr, PendingSwap, Reader, Relation, SearchPath, Type, ZoneName};
 
+pub use bind::Recursions;
 pub use command::*;
 use define::Definer;
 pub use define::infer::{ForeignTable, Question};

@@ -24,6 +24,7 @@ mod pools;
 mod put_off;
 mod ranges;
 mod reader;
+mod recursion;
 mod replaced;
 mod replan;
 mod reply;
@@ -320,10 +321,15 @@ impl Session {
             let (statement, declared, grant) = (statement.clone(), declared.clone(), self.grant.clone());
             let settings = self.settings.clone();
             let describe = move |environment: &Environment, grant: &Grant| {
+                environment.recursions.replace(Some(Default::default()));
                 let description = environment.describe(schema.catalog(), &statement, &declared)?;
                 let nulls: Vec<_> =
                     description.parameters.iter().map(|ty| Parameter::Typed(Value::Null, *ty)).collect();
-                permit(grant, schema.catalog(), &environment.bind(schema.catalog(), &statement, &nulls)?)?;
+                let command = environment.bind(schema.catalog(), &statement, &nulls)?;
+                permit(grant, schema.catalog(), &command)?;
+                if let Some(plan) = environment.recursions.take().and_then(|it| it.wanted) {
+                    permit(grant, schema.catalog(), &recursion::step_of(&command, &plan)?)?;
+                }
                 Ok(description)
             };
             running.compute(move || {
@@ -365,27 +371,34 @@ impl Session {
         Ok(())
     }
 
-    async fn attempt(
+    /// If the statement's `recursions` then want a plan, the outcome is that plan's.
+    async fn attempt_step(
         &mut self,
         running: &Running,
         schema: &Schema,
-        statement: &Statement,
-        parameters: &[Parameter],
+        (statement, parameters): (&Statement, &[Parameter]),
+        recursions: &mut freshet_sql::Recursions,
     ) -> Result<Outcome> {
         let (gateway, epoch) = (self.gateway.clone(), self.gateway.delivery.visible().epoch);
         let (version, catalog, statement, parameters) =
             (&schema.stored, schema.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
         let (reader, sql) = (grant.clone(), running.statement().get().map_or("", Statement::sql));
+        let known = std::mem::take(recursions);
         let bind = move |environment: &Environment| {
+            environment.recursions.replace(Some(known));
             let (mut command, named) = environment.bind_with_reads(catalog.catalog(), &statement, &parameters)?;
+            let known = environment.recursions.take().expect("it was just given");
+            if let Some(plan) = &known.wanted {
+                command = recursion::step_of(&command, plan)?;
+            }
             permit(&reader, catalog.catalog(), &command)?;
             if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &mut command {
                 catalog.resolve_views(plan);
                 catalog.check_copied(plan)?;
             }
             Ok((
-                command,
+                (command, known),
                 named,
                 environment.reads_claims.get(),
                 environment.latest_past.get(),
@@ -400,8 +413,9 @@ impl Session {
             _ => {}
         }
         let times = (self.transaction.now.unwrap_or_default(), own_time);
-        let ((command, named, reads_claims, latest_past, reads_own_time), settings) =
+        let (((command, known), named, reads_claims, latest_past, reads_own_time), settings) =
             running.compute(move || in_session(&grant, settings, times, bind)).await?;
+        *recursions = known;
         self.lend_now(running, schema, &command, own_time.is_none());
         if let Command::Select(Select { plan, .. }) | Command::Write(Write { plan, .. }) = &command {
             if !self.settings.allows_policies() {
@@ -428,7 +442,9 @@ impl Session {
                     self.grant.share_use_of_claims(&gateway.uplink, (source, sql), rows.epoch);
                 }
                 // A query that fails does not change a setting with `set_config`.
-                self.settings.take_values(settings);
+                if recursions.wanted.is_none() {
+                    self.settings.take_values(settings);
+                }
                 rows
             }
             Command::Write(write) => {
@@ -484,6 +500,7 @@ fn in_session<T>(
         statement_time,
         random_uuid: freshet_formats::random_uuid,
         evaluate: &evaluate,
+        recursions: Default::default(),
     };
     Ok((plan(&environment)?, environment.settings.into_inner()))
 }

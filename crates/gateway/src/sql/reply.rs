@@ -33,6 +33,16 @@ pub(super) struct Footprint {
     sees_own_changes: bool,
 }
 
+impl Footprint {
+    /// Takes in that of a further query of the same statement.
+    pub(super) fn add(&mut self, more: Footprint) {
+        self.sources.extend(more.sources);
+        self.sources.sort_unstable();
+        self.sources.dedup();
+        (self.now, self.sees_own_changes) = (self.now.or(more.now), self.sees_own_changes || more.sees_own_changes);
+    }
+}
+
 impl Session {
     /// `own_time` is its `statement_timestamp()`, if it has read one.
     pub(super) fn note_footprint(

@@ -42,7 +42,7 @@ const UNSKIPPED_WAIT_MAX: Duration = Duration::from_secs(5);
 const KEPT_UNASKED: Duration = Duration::from_millis(300);
 
 /// Has every team keep this epoch readable, for as long as it runs and they are willing to.
-async fn keep(uplink: Uplink, epoch: Epoch) {
+pub(super) async fn keep(uplink: Uplink, epoch: Epoch) {
     loop {
         let status = uplink.cluster().status().cloned().unwrap_or_default();
         let teams: Vec<_> = status.teams.iter().map(|team| uplink.among([team.name.clone()])).collect();
@@ -274,7 +274,10 @@ impl Session {
     ) -> Result<Rows> {
         let (version, overlays) = (&schema.stored, self.overlays(running, schema, &select.plan));
         let Some((epoch, kept)) = self.snapshot() else {
-            let pinned = self.transaction.pinned.clone().filter(|at| at.catalog.version == version.catalog.version);
+            let pinned = running
+                .pinned()
+                .or(self.transaction.pinned.clone())
+                .filter(|at| at.catalog.version == version.catalog.version);
             return running.select(version, (select, overlays), min_epoch, pinned, None).await;
         };
         let mut read = Vec::from_iter(stored_sources(&select.plan, version).into_iter().map(|(source, _)| source));

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use freshet_limits::{BackgroundRuntime, Budget, Claim, Exhausted, Owner, supervise};
+use freshet_protocol::gateway::Sealed;
 use tokio::runtime::Builder;
 use tokio_util::sync::CancellationToken;
 
@@ -90,6 +91,7 @@ struct Shared {
     statement: std::sync::OnceLock<freshet_sql::Statement>,
     now: std::sync::OnceLock<freshet_protocol::Timestamp>,
     stays_with_catalog: std::sync::OnceLock<()>,
+    pinned: std::sync::Mutex<Option<Sealed>>,
 }
 
 impl Gateway {
@@ -113,6 +115,7 @@ impl Gateway {
                 statement: Default::default(),
                 now: Default::default(),
                 stays_with_catalog: Default::default(),
+                pinned: Default::default(),
             }),
             grant.clone(),
         )
@@ -141,6 +144,15 @@ impl Running {
     /// What its plans read as `now()`. If it is unset, that is the time of the epoch which they read.
     pub(super) fn now(&self) -> &std::sync::OnceLock<freshet_protocol::Timestamp> {
         &self.0.now
+    }
+
+    /// Has its further queries read this epoch, for as long as the workers keep it.
+    pub(super) fn pin(&self, at: Option<Sealed>) {
+        *self.0.pinned.lock().expect("its holders do not panic") = at;
+    }
+
+    pub(super) fn pinned(&self) -> Option<Sealed> {
+        self.0.pinned.lock().expect("its holders do not panic").clone()
     }
 
     /// Notes that the statement can't be bound again in a newer catalog.

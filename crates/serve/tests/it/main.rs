@@ -29,6 +29,7 @@ mod pipelines;
 mod portals;
 mod postgres;
 mod reads;
+mod recursions;
 mod resting;
 mod retained;
 mod row_security;

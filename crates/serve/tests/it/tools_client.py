@@ -77,8 +77,7 @@ def settings():
         "SELECT set_config('timezone', 'UTC', false) FROM orders",
         "CREATE VIEW v AS SELECT current_setting('timezone')",
         "CREATE MATERIALIZED VIEW v AS SELECT relname FROM pg_class",
-        "WITH RECURSIVE r (n) AS (SELECT id FROM orders UNION SELECT n + 1 FROM r WHERE n < 3) TABLE r",
-        "WITH RECURSIVE r (t) AS (SELECT now() UNION SELECT t FROM r) TABLE r",
+        "CREATE VIEW v AS WITH RECURSIVE r (n) AS (SELECT id FROM orders UNION SELECT n + 1 FROM r WHERE n < 3) TABLE r",
         "SELECT (WITH RECURSIVE r (n) AS (SELECT g UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT max(n) FROM r)"
         " FROM generate_series(1, 2) g",
     ]:

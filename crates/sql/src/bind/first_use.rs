@@ -237,6 +237,7 @@ impl Binder<'_> {
             reads_claims: Default::default(),
             latest_past: Default::default(),
             reads_statement_time: Default::default(),
+            recursions: RefCell::new(it.recursions.borrow().as_ref().map(|_| Default::default())),
             ..*it
         });
         let trial = Rc::new(RefCell::new(Trial { indexes: indexes.clone(), tells_uses_apart, ..Trial::default() }));

@@ -54,6 +54,7 @@ pub use padding::declared;
 pub use parameter::{of_any_size, with_either_typing};
 pub use policy::{any_policy, bind_policy, policy_condition, policy_for_any_reader, policy_subqueries};
 use query::Cte;
+pub use recursion::Recursions;
 use scope::Scope;
 use window::WindowUse;
 pub use write::{Insertion, updates_on_conflict};

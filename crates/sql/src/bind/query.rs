@@ -41,7 +41,7 @@ pub fn sort_key(context: &crate::rel::Context, expr: Expr, written: &ast::OrderB
 
 pub fn unsupported_recursion(name: &str) -> Error {
     Error::unsupported(format!("the recursion of \"{name}\"")).hint(
-        "Only a query that runs once can recurse, over constants and the system catalog. \
+        "Only a SELECT that runs once can recurse over tables, and not for each row of an outer query. \
          Join as many levels as the data can have, or count with generate_series.",
     )
 }

@@ -1,8 +1,9 @@
-//! `WITH RECURSIVE` over constants and the system catalog. Its rows are found while the query is planned.
+//! `WITH RECURSIVE`. The dataflow has no cycles, so its rows are found while the query is planned, and become constants.
 //!
-//! The dataflow has no cycles, so a recursion that reads a table or a view is refused.
+//! A step that reads a table or a view can't be run here. The session runs it as a query of its own, and plans the statement
+//! again with that result among its [`Recursions`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use freshet_plan::{Column, Declared, Element, Op, Plan, Type, Value};
 use freshet_rows::Codec;
@@ -16,6 +17,19 @@ use crate::optimize::optimize;
 use crate::rel::Rel;
 use crate::rel::exprs::reads_any;
 use crate::{Condition, Error, Result};
+
+type Rows = Vec<Vec<Value>>;
+
+/// What the recursions of one statement have read so far.
+#[derive(Default)]
+pub struct Recursions {
+    /// The results of the plans that the session has run.
+    pub results: HashMap<Plan, Rows>,
+    /// The first plan whose result was lacking. It has been taken as empty, so the statement's own plan is of no use yet.
+    pub wanted: Option<Plan>,
+    /// What the steps of each recursion have given, by the plan of its first step and the step's text. They are not planned again.
+    steps: HashMap<(Plan, String), Vec<Rows>>,
+}
 
 impl Binder<'_> {
     /// Binds `first UNION [ALL] step`, in which the step reads the CTE itself.
@@ -49,21 +63,38 @@ impl Binder<'_> {
         if !outer.is_empty() {
             // The first query is correlated, so its rows differ for each outer row. The result is still known if the
             // step adds nothing to any of the rows that it could have.
-            let possible =
-                self.rows_now(name, Query { rel: without_outer_filters(first.rel.clone(), &outer), ..first.clone() })?;
-            let is_done = keeps_repeats && self.step(name, step, (&columns, &kinds), possible)?.is_empty();
+            let possible = Query { rel: without_outer_filters(first.rel.clone(), &outer), ..first.clone() };
+            let possible = self.rows_now(name, &self.plan_now(name, possible)?)?;
+            let next = self.step(name, step, (&columns, &kinds), possible)?;
+            let is_done = keeps_repeats && self.rows_now(name, &next)?.is_empty();
             return if is_done { Ok(first) } else { Err(unsupported_recursion(name)) };
         }
 
         // Duplicates are found by their keys, so that equal values count as one however they are spelled.
         let keys = Codec::keys(&columns.iter().map(|column| column.ty).collect::<Vec<_>>());
-        let (mut all, mut seen, mut newest) = (Vec::new(), BTreeSet::new(), self.rows_now(name, first)?);
-        for _ in 0..RECURSION_STEPS_MAX {
+        let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
+        let (mut newest, mut identity, mut steps) =
+            (self.rows_now(name, &self.plan_now(name, first)?)?, None, Vec::new());
+        for depth in 0..RECURSION_STEPS_MAX {
             newest.retain(|row| keeps_repeats || seen.insert(keys.encode_values(row)));
             all.extend_from_slice(&newest);
             // The step is bound at least once, so that its errors and the types of its parameters are found.
-            newest = self.step(name, step, (&columns, &kinds), newest)?;
+            newest = if let Some(rows) = steps.get(depth) {
+                Rows::clone(rows)
+            } else {
+                let plan = self.step(name, step, (&columns, &kinds), newest)?;
+                if depth == 0 {
+                    let identity = identity.insert((plan.clone(), step.to_string()));
+                    steps = self.recursions(|known| known.steps.remove(identity)).flatten().unwrap_or_default();
+                }
+                let rows = self.rows_now(name, &plan)?;
+                if depth == steps.len() && self.recursions(|known| known.wanted.is_none()) == Some(true) {
+                    steps.push(rows.clone());
+                }
+                rows
+            };
             if newest.iter().all(|row| !keeps_repeats && seen.contains(&keys.encode_values(row))) {
+                self.recursions(|known| known.steps.extend(identity.map(|identity| (identity, steps))));
                 return Ok(self.in_listed_order(self.known_rows(all, &columns, &kinds)?));
             }
         }
@@ -72,14 +103,14 @@ impl Binder<'_> {
             .hint("Check the condition that ends it. For a sequence of numbers or times, use generate_series."))
     }
 
-    /// What the step yields when the CTE has these rows.
+    /// The plan of the step when the CTE has these rows.
     fn step(
         &mut self,
         name: &str,
         step: &SetExpr,
         (columns, kinds): (&[Column], &[Option<Declared>]),
-        rows: Vec<Vec<Value>>,
-    ) -> Result<Vec<Vec<Value>>> {
+        rows: Rows,
+    ) -> Result<Plan> {
         let (defined, start) = (self.ctes.len(), self.context.reserve(0));
         let newest = self.known_rows(rows, columns, kinds)?;
         self.add_cte(name, newest.clone(), start);
@@ -93,7 +124,7 @@ impl Binder<'_> {
         let message =
             format_args!("the step of \"{name}\" changes a column's type; cast the first query's to that type");
         Condition::DATATYPE_MISMATCH.unless(keeps_types, message)?;
-        self.rows_now(name, next)
+        self.plan_now(name, next)
     }
 
     /// `kinds` says which of the columns are of the type `char(n)` or the like.
@@ -104,24 +135,38 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    fn rows_now(&self, name: &str, query: Query) -> Result<Vec<Vec<Value>>> {
-        let environment = self.context.environment.filter(|_| query.rel.free().is_empty());
-        let environment = environment.ok_or_else(|| unsupported_recursion(name))?;
+    fn plan_now(&self, name: &str, query: Query) -> Result<Plan> {
         let known = query.rel.ids();
-        if !query.outputs.iter().all(|expr| crate::rel::exprs::reads_only(expr, &known)) {
+        let is_closed = query.outputs.iter().all(|expr| crate::rel::exprs::reads_only(expr, &known));
+        if self.context.environment.is_none() || !query.rel.free().is_empty() || !is_closed {
             return Err(unsupported_recursion(name));
         }
-        let plan = optimize(self.context, query.rel, query.outputs)?.plan;
-        if !is_constant(&plan) {
-            return Err(unsupported_recursion(name));
+        Ok(optimize(self.context, query.rel, query.outputs)?.plan)
+    }
+
+    fn rows_now(&self, name: &str, plan: &Plan) -> Result<Rows> {
+        if !is_constant(plan) {
+            let read = |known: &mut Recursions| {
+                let rows = known.results.get(plan).filter(|_| known.wanted.is_none()).cloned();
+                if rows.is_none() {
+                    known.wanted.get_or_insert_with(|| plan.clone());
+                }
+                rows.unwrap_or_default()
+            };
+            return self.recursions(read).ok_or_else(|| unsupported_recursion(name));
         }
         let mut rows = Vec::new();
-        for (row, count) in (environment.evaluate)(&plan)? {
+        for (row, count) in (self.context.environment.expect("it has planned the step").evaluate)(plan)? {
             let count = usize::try_from(count).unwrap_or(0);
             self.context.budget.spend(count.saturating_mul(1 + row.len()))?;
             rows.extend(std::iter::repeat_n(row, count));
         }
         Ok(rows)
+    }
+
+    /// `None` if the statement can't recurse over tables.
+    fn recursions<T>(&self, change: impl FnOnce(&mut Recursions) -> T) -> Option<T> {
+        self.context.environment?.recursions.borrow_mut().as_mut().map(change)
     }
 }
 

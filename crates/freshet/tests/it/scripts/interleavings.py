@@ -34,6 +34,8 @@ SCHEMA = """
     INSERT INTO staff VALUES ('oslo', 'ann')"""
 TOTAL = "VIEW total AS SELECT count(*), sum(kg) FROM loads"
 TABLES = ["SELECT id, port, kg FROM loads", "TABLE staff", "TABLE log"]
+# It takes each load's weight for the next one's id.
+CHAIN = "WITH RECURSIVE r AS (SELECT id, kg FROM loads WHERE id = {} UNION SELECT l.id, l.kg FROM r JOIN loads l ON l.id = r.kg) TABLE r"
 UNRELATED_DDL = ["CREATE TABLE IF NOT EXISTS aside (n INT)", "DROP TABLE IF EXISTS aside", "COMMENT ON TABLE loads IS '{}'"]
 REPLACE = {"loads": "(id) DO UPDATE SET port = excluded.port, kg = excluded.kg", "staff": "(port) DO UPDATE SET name = excluded.name"}
 last_errors = {}
@@ -144,7 +146,7 @@ class Session:
             self.agree(f"SAVEPOINT s{self.savepoints}")
         elif choice < 0.55:
             views = ["TABLE total"] * 3 * (is_administrator and not self.has_written)
-            self.agree(rng.choice([*TABLES, *views, f"SELECT port, kg FROM loads WHERE id = {rng.randrange(4)}"]))
+            self.agree(rng.choice([*TABLES, *views, f"SELECT port, kg FROM loads WHERE id = {(key := rng.randrange(4))}", CHAIN.format(key)]))
         else:
             self.write(random_write(rng, is_administrator, scene.replacing), scene)
 
