@@ -1161,3 +1161,6 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5400](5400-one-pool-of-threads-for-each-process.md) One pool of threads and one speed for each process
 - [5482](5482-one-entry-for-each-counted-value.md) One entry for each counted value, measured and not kept
 - [5521](5521-recovery-with-relays.md) What a fault costs with relays
+- [5540](5540-maps-on-an-idle-machine.md) Maps on an idle machine
+- [5541](5541-history-on-the-workers.md) One-off queries of history run on the workers
+- [5542](5542-lists-recursion-and-percentiles.md) Watch lists, recursion and approximate percentiles
