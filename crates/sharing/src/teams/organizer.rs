@@ -19,6 +19,8 @@ use super::placing::has_sink;
 
 /// A pool with fewer workers makes no teams, and one with under half as many becomes one team again.
 pub const TEAMS_FROM_WORKERS: usize = 20;
+/// If most workers have so many threads, two thirds as many make teams, since an event costs more with each core of its team.
+const LARGE_THREADS: u16 = 4;
 /// A pool has no more teams than this, and no more than this many for each [`TEAMS_FROM_WORKERS`] workers.
 const TEAMS_MAX: usize = 12;
 const TEAMS_AT_FIRST: usize = 5;
@@ -171,8 +173,10 @@ impl Organizer {
         status.teams.iter().filter(|team| team.name.is_first()).any(|first| {
             let pool = Pool::new(catalog, status, first, self.from_workers);
             let is_split = |(step, _): (Step, _)| matches!(step, Step::Split(_)) && pool.is_ready_for(&step);
+            // Large workers may serve several teams for good.
             let is_shedding_workers = pool.workers.iter().any(|worker| worker.teams.len() > 1)
-                && pool.workers.len() >= self.from_workers
+                && pool.size >= pool.splits_from()
+                && pool.statuses().any(|team| team.state == ClusterState::Rebalancing)
                 || pool.statuses().any(|team| team.is_in_transit);
             now >= catalog.pools.teams.resting_until && pool.due_step().is_some_and(is_split)
                 || pool.teams().any(|(_, team)| matches!(team.phase, TeamPhase::Starting { .. }) || is_shedding_workers)
@@ -189,7 +193,7 @@ impl Organizer {
         for first in status.teams.iter().filter(|team| team.name.is_first()) {
             let mut pool = Pool::new(catalog, status, first, self.from_workers);
             let name = Name::from(pool.name);
-            self.sizes.retain(|other, _| *other != name || pool.size >= self.from_workers);
+            self.sizes.retain(|other, _| *other != name || pool.size >= pool.splits_from());
             let settled_size = self.sizes.entry(name.clone()).or_default().follow(pool.size, elapsed);
             pool.settled_size = if first.strain > STRAIN_TO_HURRY { pool.size } else { settled_size };
             let regrouping =
@@ -247,6 +251,12 @@ impl<'a> Pool<'a> {
             |it: &&WorkerStatus| *it.pool == *name && !matches!(it.state, WorkerState::Down | WorkerState::Draining);
         let workers = Vec::from_iter(status.workers.iter().filter(stays));
         Pool { name, catalog, status, first, size: workers.len(), settled_size: workers.len(), workers, from_workers }
+    }
+
+    /// The fewest workers with which it makes teams.
+    fn splits_from(&self) -> usize {
+        let large = self.workers.iter().filter(|worker| worker.threads >= LARGE_THREADS).count();
+        if 2 * large > self.workers.len() { (2 * self.from_workers).div_ceil(3) } else { self.from_workers }
     }
 
     /// Those that were split off. Forks have no workers of their own, so they count neither here nor in the statuses.
@@ -320,7 +330,7 @@ impl<'a> Pool<'a> {
         }
         let groups = self.groups();
         Some(Pool { size: self.settled_size, ..self.clone() })
-            .filter(|settled| settled.size >= self.from_workers)
+            .filter(|settled| settled.size >= self.splits_from())
             .and_then(|settled| settled.split(&groups))
             .zip(self.split_patience())
             .or_else(|| self.merge(self.needless_teams(&groups)).zip(Some(MERGE_PATIENCE)))
@@ -445,7 +455,7 @@ impl<'a> Pool<'a> {
             // One team more than a split would make is let be, so that a single worker's leaving merges nothing.
             own < light && is_idle
                 || rank >= self.teams_max()
-                || strays > own && self.size >= self.from_workers
+                || strays > own && self.size >= self.splits_from()
                 || displaced == Some(id)
         };
         teams.into_iter().enumerate().filter(is_needless).map(|(_, (id, ..))| id.clone()).collect()
@@ -460,7 +470,7 @@ impl<'a> Pool<'a> {
         heaviest.share > DISPLACING_FACTOR * share
             && heaviest.share.min(rest) >= SPLIT_ABOVE * self.smallest_share(present)
             && present <= self.teams_max()
-            && self.settled_size >= self.from_workers
+            && self.settled_size >= self.splits_from()
             && self.workers.iter().all(|worker| worker.has_spare_room)
     }
 

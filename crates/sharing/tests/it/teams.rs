@@ -27,13 +27,20 @@ struct Pool {
     stops: Vec<(TeamId, ViewId)>,
     /// Those of the first team and of each other.
     loads: [f32; 2],
+    threads: u16,
 }
 
 impl Pool {
     fn new() -> Pool {
         let organizer = Organizer::new(TEAMS_FROM_WORKERS);
-        let mut pool =
-            Pool { catalog: Catalog::default(), organizer, now: Timestamp(0), stops: Vec::new(), loads: [0.0; 2] };
+        let mut pool = Pool {
+            catalog: Catalog::default(),
+            organizer,
+            now: Timestamp(0),
+            stops: Vec::new(),
+            loads: [0.0; 2],
+            threads: 1,
+        };
         pool.define(SCHEMA);
         pool
     }
@@ -94,7 +101,7 @@ impl Pool {
             }
         };
         let worker = WorkerStatus {
-            threads: 1,
+            threads: self.threads,
             pool: DEFAULT_POOL.into(),
             state: WorkerState::Active,
             has_spare_room: true,
@@ -150,6 +157,16 @@ fn heavy_tables_get_teams_from_twenty_workers_on_and_nothing_is_backfilled() {
     assert!(!replays(&pool.run(9, 20).unwrap()));
     pool.end_moves();
     assert_eq!((&*pool.teams_of("of_pings"), pool.catalog.pools.teams.by_id.len()), ("default Serving", 0));
+}
+
+#[test]
+fn large_workers_get_teams_from_fourteen_on_and_keep_them_down_to_ten() {
+    let mut pool = Pool { threads: 6, ..Pool::new() };
+    assert_eq!(pool.run(13, 400), None);
+    assert!(pool.run(14, 400).is_some());
+    pool.end_moves();
+    assert_eq!((pool.run(10, 5), &*pool.teams_of("of_pings")), (None, "default/1 Serving"));
+    assert!(pool.run(9, 20).is_some());
 }
 
 #[test]
