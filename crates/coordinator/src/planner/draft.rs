@@ -168,10 +168,13 @@ impl<'a> Draft<'a> {
                 let had = forecast.staffs[group][twin as usize];
                 let shrinks = staff.workers < had.workers;
                 let friction = self.friction(group).max(if shrinks { forecast.friction } else { 0.0 });
-                let (workers, teams) = (staff.workers.max(had.workers), self.groups[group].teams.len());
+                let teams = self.groups[group].teams.len();
+                let [old, new] =
+                    [had, staff].map(|it| lag::strain(self.load(group), it.workers.max(had.workers), it.cores, teams));
+                // The busier a team is, the more of its friction comes from its load too.
+                let eased = if new < old { old.min(1.0) * (1.0 - new / old) } else { 0.0 };
                 let crowding = lag::crowding(staff.workers, staff.cores) / lag::crowding(had.workers, had.cores);
-                (lag::strain(self.load(group), workers, staff.cores, teams) + forecast.friction_share * friction)
-                    * crowding.max(1.0)
+                (new + forecast.friction_share * friction * (1.0 - eased)) * crowding.max(1.0)
             }
         }
     }

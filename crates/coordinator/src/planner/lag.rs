@@ -37,7 +37,7 @@ const OVERHEAD_EXPONENT: f64 = 0.3;
 const WAITING_EXPONENT: f64 = 0.17;
 
 /// A team with this many members times the root of their threads takes twice as long again, since every stage sends more frames
-/// and waits for the worst of more hiccups. So growing gains nothing beyond 16 members of six threads, or 38 of one.
+/// and waits for the worst of more hiccups. That sets in steeply: growing gains nothing beyond 16 members of six threads, or 40 of one.
 const CROWD: f64 = 64.0;
 
 /// A second at the workers' limit. Beyond that the backlog grows.
@@ -63,7 +63,7 @@ pub fn strain(load: f64, workers: usize, cores: f64, teams: usize) -> f64 {
 
 /// By how much that understates the strain of so many workers with so many cores.
 pub fn crowding(workers: usize, cores: f64) -> f64 {
-    1.0 + workers as f64 * cores / CROWD.powi(2)
+    1.0 + (workers as f64 * cores / CROWD.powi(2)).powi(2)
 }
 
 /// For how long a core is busy with loading so much state.

@@ -89,7 +89,7 @@ pub struct Team {
     /// The cores that one worker would need for the input that is offered to it. `None` until that has been measured.
     pub load: Option<f64>,
     /// The strain that it has shown beyond what that load explains. A team whose work comes in bursts is at its limit while its
-    /// members are mostly idle, and more members do not help with that part.
+    /// members are mostly idle, and more members help little with that part.
     pub friction: f64,
     pub state_bytes: f64,
     /// The part of that which must be in memory.
