@@ -1167,3 +1167,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5460](5460-leases-and-what-is-left-in-a-replay.md) Leases, and what is left in a replay
 - [5461](5461-many-sums-share-their-cells.md) Many sums by one key share their cells
 - [5500](5500-narrow-teams-and-few-moves.md) Narrow teams, and few moves
+- [5401](5401-a-swapping-worker-keeps-its-heartbeat.md) A swapping worker keeps its heartbeat

@@ -172,8 +172,8 @@ fn exit_after_panic(panic: Box<dyn std::any::Any + Send>) -> Exit {
 
 /// How many of the threads are started. Each keeps a heap of its own, whose free pages can't be swapped out.
 fn threads_within(memory: u64, threads: u16) -> u16 {
-    const THREADS_MIN: u64 = 4;
-    const THREAD_BYTES: u64 = 8 << 20;
+    const THREADS_MIN: u64 = 1;
+    const THREAD_BYTES: u64 = 32 << 20;
     (THREADS_MIN + memory / THREAD_BYTES).min(threads.into()) as u16
 }
 
