@@ -29,6 +29,12 @@ A first run at 3 GiB was lost, since the script's events ran out just short of t
 - **Copies grow in the time of idle threads.** A worker of several threads nearly always has a task running, so it counted as fully busy, and made its copies at an eighth of the rate. This follows from the code, and was not timed.
 - **A worker whose operator can't be interrupted saves its tails before it restarts.** Otherwise the fork of that view sends its whole team back to the store. That happened in two of the three runs of [5191](5191-300-cores-with-shared-threads-and-the-planner.md). The save before a fork now sums, on all threads. With 300 MB of state it took 0.5 s.
 
+One run followed these changes, at 0.8 GiB and 1,500 events a second. A kill cost 1.20 s, and the join 0.81 s, with no stall of the joiner. **It was not repeated at 2.5 GiB**, so it does not prove that the stall is gone there.
+State beyond memory was not measured. Our script's old workers left before its small ones had connected, and those then rightly refused state that was not on disk.
+
+## The simulator
+Four seeds of forks with sinks ended with "the cluster does not recover": 760013301, 920005801 and 940010301 with `--forks --changes`, and 950011701 with `--forks --sinks`. None of them had a single relay, and the first also fails at d3e48a0e. In three, all teams were healthy and the simulated client had not finished. We did not find out why.
+
 ## Bytes and CPU time
 Courier's `--forever` ran for 400 s at 5,000 events a second on three workers of two threads. The builds of a pair ran at the same time. The figures are the workers', for each event, from 300 s to 390 s unless they say otherwise.
 
