@@ -67,7 +67,7 @@ impl CheckedSections {
             while !rest.is_empty() {
                 let item = Item::take(&mut rest).ok_or_else(|| Malformed("recent changes are cut short".into()))?;
                 match item {
-                    Item::Change(_, _, change) => _ = Changes::check(change)?,
+                    Item::Change(_, _, change) => Changes::check(change)?,
                     Item::Floor(None, epoch) => floor = floor.max(epoch),
                     Item::Floor(Some(_), _) => {}
                 }
