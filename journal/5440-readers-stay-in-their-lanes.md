@@ -61,18 +61,18 @@ The next two tables are from an idle machine of 32 cores, with one run each. Par
 Courier had 4M events in steps of 80,000, and the shares were cut from 12M, in steps of 200,000. The answers were not checked.
 
 ## Why it lost
-- **Readers share their terms.** Each part evaluates and codes those again, above all the keys of groups. Six parts took a quarter more than one in the kernel's stage, which is about what six lanes take.
+- **Readers share their terms.** Each part evaluates and codes those again, above all the keys of groups. Up to six parts took a seventh to two fifths more than one in the kernel's stage, which is more than six lanes take.
 - **The kernel still makes its batches on every lane**, each with 500 columns. Pooled in one part, the readers' own functions took what one lane's do. But joining the batches, and freeing them on another thread, took most of that gain.
 - **The lanes were even already.** Six threads were busy for 82% to 87% of the kernel's stage. A pool puts a barrier and a serial step into it.
 - Pooling did send a sixth to a fifth fewer partial records, which made the next stage up to 15% cheaper.
 
 The wrong guess came from the table of members. Part of their difference is in the kernel and on the receiving side, which no division of the readers reaches.
 
-**Three lanes for six threads** save 15% to 25% of the CPU time. That raises the rate of a team with seven kernels, and lowers that of a team with one, whose epochs get longer. The teams on 300 cores have one each and leave cores idle, so a worker keeps a lane for each thread.
+**Three lanes for six threads** save a sixth to a quarter of the CPU time. That raises the rate of a team with seven kernels, and lowers that of a team with one, whose epochs get longer. The teams on 300 cores have one each and leave cores idle, so a worker keeps a lane for each thread.
 Spare lanes mended that loss at six threads and not at 24. They also halve the threads of a worker that has spilled.
 
 ## Long tasks
-In teams of 18 lanes with epochs of 330,000 events, the busiest lane had 1.1 to 1.25 times the mean of the kernel's stage, on five shares. The owners of aggregates were no longer the long tasks: the longest took 5 ms of an epoch's 100.
+In teams of 18 lanes with epochs of 330,000 events, the busiest lane had 1.1 to 1.25 times the mean of the kernel's stage, on five shares. The owners of aggregates were no longer the long tasks: none that a stage waited for took over 5 ms in the mean.
 The 300 ms that a cluster's logs put down to `merchant_dishes_1` are most likely the kernel of `order_items`, which is named after its first view. It takes 19 of its stage's 22 ms here, on all lanes alike.
 
 A hot key's facts are dealt to all lanes, and so are those that expire together. So their replays use all lanes. The replay that stays on one lane is that of a *warm* key, which has too few rows in each batch to count as hot.

@@ -1168,3 +1168,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5461](5461-many-sums-share-their-cells.md) Many sums by one key share their cells
 - [5500](5500-narrow-teams-and-few-moves.md) Narrow teams, and few moves
 - [5401](5401-a-swapping-worker-keeps-its-heartbeat.md) A swapping worker keeps its heartbeat
+- [5440](5440-readers-stay-in-their-lanes.md) A kernel's readers stay in their lanes
+- [5441](5441-a-small-operator-runs-in-few-lanes.md) A small operator runs in few lanes

@@ -104,10 +104,10 @@ impl Payloads {
 /// Which of a worker's lanes has a vnode.
 ///
 /// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. Each lane that it runs on costs as
-/// much as tens of records do. So the lanes take turns in stretches: any 64 consecutive vnodes are spread evenly over all, and a
+/// much as tens of records do. So the lanes take turns in stretches: any 48 consecutive vnodes are spread evenly over all, and a
 /// small operator's few are on one or two. The factor is odd, which makes all strides even too.
 pub fn lane_of(vnode: Vnode, lanes: usize) -> usize {
-    vnode.index() * 63 % VNODES * lanes / VNODES
+    vnode.index() * 85 % VNODES * lanes / VNODES
 }
 
 /// Divides payloads into so many, by the owners of their records' vnodes. Each gets the records for [`Vnode::SHARED`].
@@ -360,7 +360,7 @@ mod tests {
     #[test]
     fn the_vnodes_of_an_operator_are_spread_over_all_lanes() {
         for (lanes, first) in (1..=32).flat_map(|lanes| [0, 3001, 4090].map(|first| (lanes, first))) {
-            for (vnodes, stride) in [(64, 1), (256, 1), (256, 16), (1024, 4)] {
+            for (vnodes, stride) in [(48, 1), (256, 1), (256, 16), (1024, 4)] {
                 let counts = by_lane(lanes, first, vnodes, stride);
                 assert!(
                     counts.iter().all(|count| count * lanes <= 3 * vnodes / 2),
@@ -371,9 +371,19 @@ mod tests {
     }
 
     #[test]
+    fn a_lone_shortlist_runs_on_all_lanes() {
+        use freshet_plan::{Lanes, Width};
+        let placement = Lanes::SHORTLIST.place_apart(Width::SMALL, 7);
+        let (vnodes, stride) = (Lanes::SHORTLIST.of(placement), Lanes::stride(placement));
+        for (lanes, first) in (1..=12).flat_map(|lanes| (0..VNODES).map(move |first| (lanes, first))) {
+            assert!(!by_lane(lanes, first, vnodes, stride).contains(&0), "{lanes} lanes, from {first} on");
+        }
+    }
+
+    #[test]
     fn a_small_operator_runs_on_few_lanes() {
         let used = |first, vnodes| by_lane(6, first, vnodes, 1).into_iter().filter(|count| *count > 0).count();
-        assert!((0..VNODES).all(|first| used(first, 8) <= 2 && used(first, 16) <= 3 && used(first, 48) >= 5));
+        assert!((0..VNODES).all(|first| used(first, 8) <= 2 && used(first, 16) <= 3 && used(first, 48) == 6));
     }
 
     #[test]

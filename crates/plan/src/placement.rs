@@ -20,6 +20,8 @@ const JOIN_VNODES_MIN: usize = 256;
 const JOIN_WIDTH_MAX: u16 = 4;
 /// An aggregate with countless keys uses this many times as many vnodes as one with few.
 const AGGREGATE_SPREAD_MAX: u16 = 16;
+/// Sixteen vnodes that are this far apart are in all of a worker's lanes.
+const APART_STRIDE: u16 = 3;
 const INDEX_VNODES: u16 = 256;
 /// A pool's width doubles from twice this many threads on, up to [`WIDTH_MAX`].
 const THREADS_PER_WIDTH: usize = 16;
@@ -74,6 +76,17 @@ impl Lanes {
         })
     }
 
+    /// As [`Lanes::place`], for a node that may be much of a worker's load. Neighbouring vnodes mostly share a thread.
+    pub fn place_apart(self, width: Width, seed: u32) -> Placement {
+        Placement { seed, vnodes_min: APART_STRIDE, vnodes_max: self.max.min(self.usual * width.0) }
+    }
+
+    /// How far each is from the one before.
+    #[inline]
+    pub fn stride(placement: Placement) -> usize {
+        if usize::from(placement.vnodes_min) == VNODES { 1 } else { placement.vnodes_min.into() }
+    }
+
     /// A power of two.
     #[inline]
     pub fn of(self, placement: Placement) -> usize {
@@ -86,7 +99,7 @@ impl Lanes {
 pub struct Placement {
     /// A part of the hash, so that many relations with the same few keys still use all workers.
     pub seed: u32,
-    /// Keys of which there can be only few are on this many vnodes. It is a power of two.
+    /// Keys of which there can be only few are on this many vnodes. It is a power of two. For [`Lanes`] it is their stride.
     pub vnodes_min: u16,
     /// Keys of which there can be very many are on this many. It is a power of two.
     pub vnodes_max: u16,

@@ -72,7 +72,7 @@ impl Top {
     fn vnode(&self, outbox: &Outbox, key: &[u8], row: &[u8]) -> Vnode {
         let lane =
             if self.in_lanes { key_hash(row) as usize & (Lanes::SHORTLIST.of(outbox.placement()) - 1) } else { 0 };
-        Vnode(((outbox.own_vnode(key).index() + lane) % VNODES) as u16)
+        Vnode(((outbox.own_vnode(key).index() + lane * Lanes::stride(outbox.placement())) % VNODES) as u16)
     }
 
     fn receive_best(&self, mut best: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {

@@ -54,6 +54,9 @@ fn a_shortlist_has_the_same_top() {
         let (top, inputs) = (random_top(rng), [input(false)]);
         let history = History::random(rng, &inputs, 6, 300);
         let mut cluster = Cluster::new(Task::Shortlist(top.clone()), &inputs, vec![Type::Int8; 3], 3, seed);
+        if seed % 2 == 1 {
+            cluster = cluster.placed_as(freshet_plan::Lanes::SHORTLIST.place_apart(freshet_plan::Width::SMALL, 5));
+        }
         cluster.run(&history.steps, |at, output| {
             assert_eq!(recompute(&top, output), recompute(&top, &history.contents[at][0]), "seed {seed}");
         });

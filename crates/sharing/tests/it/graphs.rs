@@ -68,6 +68,22 @@ fn a_large_pool_spreads_new_nodes_further_and_leaves_older_ones_where_they_are()
 }
 
 #[test]
+fn only_the_first_few_shortlists_have_their_vnodes_apart() {
+    let next = |old: &Catalog, sql: &str| {
+        let mut new = Catalog { version: old.version.next(), ..old.clone() };
+        freshet_sql::define(&mut new, &freshet_sql::parse(sql).unwrap()).unwrap();
+        update_teams(old, &mut new, |_| false, |_| Vec::new(), &[]).unwrap();
+        new
+    };
+    let view = |n| format!("CREATE MATERIALIZED VIEW t{n} AS SELECT k FROM scores ORDER BY v % {n}, k LIMIT 3;");
+    let one = next(&Catalog::default(), &("CREATE TABLE scores (k INT PRIMARY KEY, v INT);".to_owned() + &view(2)));
+    let graph = next(&one, &(3..12).map(view).collect::<String>()).into_team(&Default::default()).graph;
+    let shortlists = graph.nodes.iter().filter(|(_, node)| matches!(node.task, Task::Shortlist(_)));
+    let strides = Vec::from_iter(shortlists.map(|(id, _)| freshet_plan::Lanes::stride(graph.placed_as(*id))));
+    assert_eq!(strides, [3, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+}
+
+#[test]
 fn a_view_alone_filters_before_it_joins() {
     let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &create(0)));
     assert_eq!(explain(&cluster, "v0"), include_str!("alone.plan"));
