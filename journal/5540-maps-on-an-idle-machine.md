@@ -12,7 +12,16 @@
 | A new viewport's first rows at the median, ms | 89, 2,127, 211 | not measured |
 
 PostGIS took 41.6, 44.0 and 44.4 µs for the join alone, by the clock. So the earlier p99 of 2.7 to 3.7 s came from the busy machine, and the target was met before these changes.
-The runs after them began with PostGIS, and our time limit ended them before their last phase and their final comparison. Both passed at half the size on a busy machine, where a new viewport's p99 fell from 1,991 to 351 ms (one run each).
+The runs after them began with PostGIS, and our time limit ended them before their last phase and their final comparison. So e675d899, which has other changes of the engine too, ran three more times, alone and with `--phase 8s`. All maps and the join were right.
+
+| At e675d899 | |
+| --- | --- |
+| Workers' µs a position, storing and the join | 10.0, 9.1, 9.7 |
+| Freshness at p99 with the maps, ms | 547, 519, 707 |
+| The same with 20 new viewports a second | 483, 531, 931, and 1,231 at worst |
+| A new viewport's first rows at the median, ms | 42, 76, 174 |
+
+The gateway then uses 1.6 to 1.85 of its two cores, so it is what would bind next.
 
 With 10,000 fences of 1,000 corners and 100,000 positions a second, the workers took 55, 73 and 69 µs before, and 31, 51 and 60 after. PostGIS took 50 to 53. **So large fences still miss the factor of two.**
 
