@@ -32,10 +32,32 @@ The waits of 4 to 9 s followed verdicts of slowness, which step back to the last
 - *The simulator's large workers saturate at 13% because of bursts.* They ran one stage at a time, and its 64 producers could not even offer the load once epochs were 500 ms apart, so nothing seemed to be held back. They now run stages side by side, and a row costs more with the width to the power 0.35, which is on purpose not the planner's.
 - *A checkpoint's time is the pause of a move.* Under overload it was 6 s, most of it backlog and competing epochs, and then no deal paid.
 - *A young load should end all twins from a strain of 0.48.* A steady load at a fifth of the capacity lost them, and got them back over four minutes. Now it ends them all only if it will outgrow them.
+- *A straggler should be well for as long as its return takes to pay.* On crowded cores one report in many is bad, and a worker that had got well was still out after a minute, in two runs of two. That time now counts from the verdict.
 - *The best deal is the one that saves the most.* It gave a team 17 workers in place of 9 for a tenth less strain. It now stops at four fifths of the best saving.
 
 ## What was measured
-MEASURED
+The table is simulated. Both columns have the new simulator, and the first has the coordinator of `1fd02cfa`. So the rows show the planner's changes together, and only the last two each show one by itself. Those two are of earlier states of this change.
+
+    freshet-sim 11 --count 4 --costs --cores 300 --cores-per-worker 6 --twins --seconds 180 --rate 1300000 [--robbed-machines]
+
+| Seeds 11 to 14 | Before | After |
+| --- | --- | --- |
+| Drifting machines: thousand events a second | 1,287, 1,268, 1,290, 1,259 | 1,272, 1,254, 1,283, 1,264 |
+| The same: p99, s | 14.3, 10.5, 3.6, 6.0 | 5.0, 10.3, 6.2, 6.5 |
+| The same: generations | 43, 36, 53, 51 | 15, 17, 15, 17 |
+| The same: the workers' busy share, % | 47, 40, 48, 45 | 32, 31, 33, 32 |
+| With five starved machines: thousand events a second | 952, 935, 899, 891 | 1,280, 1,267, 1,237, 1,231 |
+| The same: p99, s | 48, 51, 54, 56 | 4.7, 4.7, 12.0, 9.8 |
+| Seed 1 with five starved machines for two minutes, without and with the sign of stolen time: thousand events a second | 802 | 1,265 |
+| 16 workers of six threads that are offered 700,000, seeds 21 and 22, as one team and as four: thousand events a second | 593, 560 | 690, 686 |
+
+So without starved machines the lag is no better, with a third of the generations and two thirds of the CPU time. The simulator's costs of width and of starved machines are fitted to the real runs, and those rows show no more than that the planner acts on them. Its starved machines are also found before the load begins, and real ones only under it.
+Twins ended 2.3 to 3.8 s into these loads in the runs that we read. A first model of width, which rose with its square, left one seed's overloaded team at 8 workers beside 14 that were half idle. The fourth power, with friction that eases as a busy team grows, took 0.6% more events in eight runs, which is within their scatter.
+
+- **Offered 2M, 300 cores take 1.28 and 1.34M in four minutes**, at 29 to 30% useful work. Run E took 1.26M. **The aim of 65% within 1 s is missed**, and the workers are only a third busy.
+- With a lasting fault of a machine each minute, four seeds held 900,000 a second with a p99 of 2.0 to 4.8 s. One seed on 1,002 cores held 2M with 2.1 s.
+- 24 workers of one thread at a steady 80,000 had a p99 of at most 0.9 s in each of ten minutes. Twins ended in the first minute and in the seventh, as the state grew, and nothing else moved.
+- 24 real workers on four crowded cores took 3,000 events a second for 270 s, with a p99 of 0.65 s and no verdict of slowness. Their twins ended while the views were made, and one team got twins again after a minute. Nothing else moved, and no answer was checked.
 
 ## What remains
 - None of this has run on many machines, or on 24 idle cores. The power, the limit of width and the growth of a young load are fitted to few runs or guessed.

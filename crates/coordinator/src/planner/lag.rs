@@ -37,7 +37,8 @@ const OVERHEAD_EXPONENT: f64 = 0.3;
 const WAITING_EXPONENT: f64 = 0.17;
 
 /// A team with this many members times the root of their threads takes twice as long again, since every stage sends more frames
-/// and waits for the worst of more hiccups. That sets in steeply: growing gains nothing beyond 16 members of six threads, or 40 of one.
+/// and waits for the worst of more hiccups. That sets in steeply: growing gains nothing beyond
+/// 16 members of six threads, or 40 of one.
 const CROWD: f64 = 64.0;
 
 /// A second at the workers' limit. Beyond that the backlog grows.

@@ -1,7 +1,8 @@
 //! Moves vnodes within the replicas of one home, until each worker has the share that its speed and its vnodes' costs call for.
 //!
 //! Some member always has the most to do, and some move would always have helped in hindsight. So a move is first put on
-//! [`Trial`], and only what it would have saved from then on counts. All replicas of a home move at once, so their pauses overlap.
+//! [`Trial`], and only what it would have saved from then on counts. All replicas of a home move at once, so
+//! their pauses overlap.
 
 use std::collections::BTreeMap;
 

@@ -44,9 +44,10 @@ const DOUBLINGS_MAX: u32 = 6;
 /// A worker has no links while it is out, so nothing tells whether a slow one has mended. It counts as so many spells.
 const BAD_LINK_SPELLS: u32 = 3;
 /// A machine whose host makes it [`SLOW`] adds about 100 ms to each stage, whatever its workers own. That must have cost this share
-/// of all its time, since many seem so while they idle. It comes and goes within minutes, so it counts as so many spells.
+/// of all its time, since many seem so while they idle. It comes and goes within minutes, so it stays out for this long
+/// after the last sign, times its spells.
 const ROBBED_SHARE: f32 = 0.25;
-const ROBBED_SPELLS: u32 = 6;
+const ROBBED_FOR: Duration = Duration::from_secs(160);
 /// A worker that is less busy than this holds nobody up by computing slowly.
 const BUSY: f32 = 0.4;
 /// Round trips count as this much longer than they are, so that only one that adds noticeably to an epoch stands out.
@@ -87,6 +88,8 @@ pub struct Verdict {
     doubt: Option<Doubt>,
     /// How often it has been found slow.
     spells: u32,
+    /// It is not taken back before then, however well it is.
+    out_until: Option<Instant>,
     /// To the leader. It rises fast and falls slowly, since a barrier waits for the worst of many messages.
     round_trip: Duration,
     /// The time for which that was too long, less the time for which it was not, and when this was last added up. An
@@ -304,22 +307,23 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration, any_back
         let is_mostly_slow = slow_for >= sure_after && (any_backlog_age > HELD_UP || is_throttled && seems_slow)
             || slow_for >= HARMLESSLY_SLOW_FOR && seems_slow;
         let (contradicts, patience) = match verdict.slow {
-            true => {
-                (seems_well && !is_unfit, missed_after.max(WELL_FOR * (1 << (verdict.spells - 1).min(DOUBLINGS_MAX))))
-            }
+            true => (seems_well && !is_unfit, WELL_FOR * (1 << (verdict.spells - 1).min(DOUBLINGS_MAX))),
             false if is_distant || is_unfit || is_mostly_slow => (true, Duration::ZERO),
             false if any_backlog_age > HELD_UP && stutter > CRAWLING || backlog_age > HELD_UP && crawls => {
                 (true, CRAWLING_FOR.max(pauses))
             }
             false => (seems_slow, sure_after),
         };
+        if is_robbed && verdict.slow {
+            verdict.out_until = Some(now + ROBBED_FOR * verdict.spells);
+        }
         if !contradicts {
             verdict.contradicted = None;
-        } else if now - *verdict.contradicted.get_or_insert(now) >= patience {
-            let least =
-                if robbery > WELL && has_lost_much { ROBBED_SPELLS } else { u32::from(has_bad_link) * BAD_LINK_SPELLS };
-            let spells = (verdict.spells + u32::from(!verdict.slow)).max(least);
-            *verdict = Verdict { slow: !verdict.slow, contradicted: None, spells, ..*verdict };
+        } else if now - *verdict.contradicted.get_or_insert(now) >= patience && Some(now) >= verdict.out_until {
+            let spells = (verdict.spells + u32::from(!verdict.slow)).max(u32::from(has_bad_link) * BAD_LINK_SPELLS);
+            let out_for = if robbery > WELL && has_lost_much { ROBBED_FOR * spells } else { missed_after };
+            let out_until = (!verdict.slow).then_some(now + out_for);
+            *verdict = Verdict { slow: !verdict.slow, contradicted: None, spells, out_until, ..*verdict };
             tracing::info!(worker = %known.identity.name, slow = verdict.slow, slowness, robbery, "a worker's speed has changed");
         }
     }
@@ -555,6 +559,7 @@ mod tests {
         assert_eq!(verdicts(100, 3).first(), Some(&1));
         assert_eq!(verdicts(2000, 3), [0; 0]);
         assert_eq!(verdicts(2000, 100), [4]);
+        assert!(matches!(verdicts(3500, 8)[..], [7, back] if back >= 17), "{:?}", verdicts(3500, 8));
     }
 
     #[test]
