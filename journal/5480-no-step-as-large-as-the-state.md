@@ -42,4 +42,11 @@ These are the longest steps on one of 12 members, in ms, in epochs of 300 ms fro
 
 The last column's are from when its heaps, five to a member, become large. At the mean its busiest member takes 1, 3 and 1 ms, where one vnode takes 3, 11 and 3.
 
+For ranks, one `max` got 400,000 new values a second that never repeat, in a window of 20 s. These are its ms in an epoch, from one run of 80 s.
+
+| Values | Before: mean; longest | After |
+| --- | ---: | ---: |
+| in order of time | 38; 3,448 | 23; 90 |
+| scattered | 34; 3,646 | 51; 160 |
+
 The case `forked_backfill_of_ranks_is_quadratic` took 33 CPU-seconds when its view was forked off, which includes the attempt before the fork, and 15 when it was not. It had not ended within three times the latter.

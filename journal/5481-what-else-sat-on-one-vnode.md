@@ -48,6 +48,6 @@ All 1,200 views gave the digests that they did before these changes and those of
 | --- | --- | --- |
 | A percentile of one busy group, as in `release_health_1` | 5 ms an epoch, and 9 at most | Senders net equal values. With values that never repeat it would take about 0.5 µs for each, on one vnode. Ranges would need a sum for each group and range. |
 | The top-N after a ranking | up to 5 ms | It follows the lanes, and not the rate. |
-| A `min` or `max` of one busy group whose values never repeat | about 60 ns a value, by estimate | Its sweep is on the group's vnode. |
+| A `min` or `max` of one busy group whose values never repeat | 23 to 51 ms an epoch for 400,000 values a second | Its sweep is on the group's vnode. |
 | The join of `slower_than_city_1` | 140 ms, over all lanes | Each city's new average probes 1,024 vnodes. That follows neither the rate nor the state. |
 | `city_momentum_1` in plain Courier | not measured | Its clock is a table, which may have several rows. |
