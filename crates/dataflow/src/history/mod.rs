@@ -57,7 +57,7 @@ pub struct History {
     untrimmed_bytes: usize,
     /// The newest epoch that those sections mention, if any may be of an owned vnode.
     unmerged_upto: Option<Epoch>,
-    /// The same for all that were ever loaded.
+    /// The same for all that were ever loaded, or were kept of a vnode that left.
     loaded_upto: Epoch,
     owned: Vec<bool>,
     /// How many bytes of the logs are of each vnode.
@@ -452,6 +452,18 @@ mod tests {
         history.restart(Epoch(9), &all, &owned);
         assert_eq!(rows_after(&mut history, 0), None);
         assert_eq!(rows_after(&mut history, 8), Some(vec![9; 7]));
+    }
+
+    #[test]
+    fn a_vnode_that_leaves_and_returns_at_one_checkpoint_has_its_changes() {
+        let (mut history, mut owned) = (History::default(), [true; freshet_protocol::VNODES + 1]);
+        history.restart(Epoch(0), &[], &owned);
+        history.record(ViewId(1), Epoch(2), &[(Vnode(7), &[5][..], 1)]);
+        for is_owned in [false, true] {
+            owned[7] = is_owned;
+            history.restart(Epoch(3), &Vec::from_iter(Vnode::all()), &owned);
+        }
+        assert_eq!(rows_after(&mut history, 1), Some(vec![5]));
     }
 
     #[test]

@@ -116,6 +116,7 @@ impl History {
         let preloads: Vec<_> = keep.iter().copied().filter(leaving).collect();
         for (vnode, section) in self.save(checkpoint, checkpoint, &preloads) {
             self.loaded.insert(vnode, vec![section]);
+            self.loaded_upto = self.loaded_upto.max(checkpoint);
         }
         self.sizes.resize(VNODES + 1, 0);
         self.retain(checkpoint, |vnode| kept[vnode.index()] && owned[vnode.index()]);
