@@ -49,4 +49,4 @@ For ranks, one `max` got 400,000 new values a second that never repeat, in a win
 | in order of time | 38; 3,448 | 23; 90 |
 | scattered | 34; 3,646 | 51; 160 |
 
-The case `forked_backfill_of_ranks_is_quadratic` took 33 CPU-seconds when its view was forked off, which includes the attempt before the fork, and 15 when it was not. It had not ended within three times the latter.
+The case `forked_backfill_of_ranks_is_quadratic` took 33 CPU-seconds when its view was forked off, which includes the attempt before the fork, and 15 when it was not. A later run gave 42 and 14, and a script like the case took 52 on a busier machine. **That is at the case's limit of three times, so it stays a known issue.** We did not find what the fork still wastes.

@@ -1170,3 +1170,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5401](5401-a-swapping-worker-keeps-its-heartbeat.md) A swapping worker keeps its heartbeat
 - [5440](5440-readers-stay-in-their-lanes.md) A kernel's readers stay in their lanes
 - [5441](5441-a-small-operator-runs-in-few-lanes.md) A small operator runs in few lanes
+- [5483](5483-a-vnode-returned-without-its-recent-changes.md) A vnode returned without its recent changes
