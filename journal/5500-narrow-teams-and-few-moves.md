@@ -32,7 +32,7 @@ The waits of 4 to 9 s followed verdicts of slowness, which step back to the last
 - *The simulator's large workers saturate at 13% because of bursts.* They ran one stage at a time, and its 64 producers could not even offer the load once epochs were 500 ms apart, so nothing seemed to be held back. They now run stages side by side, and a row costs more with the width to the power 0.35, which is on purpose not the planner's.
 - *A checkpoint's time is the pause of a move.* Under overload it was 6 s, most of it backlog and competing epochs, and then no deal paid.
 - *A young load should end all twins from a strain of 0.48.* A steady load at a fifth of the capacity lost them, and got them back over four minutes. Now it ends them all only if it will outgrow them.
-- *A straggler should be well for as long as its return takes to pay.* On crowded cores one report in many is bad, and a worker that had got well was still out after a minute, in two runs of two. That time now counts from the verdict.
+- *A straggler should be well for as long as its return takes to pay.* On crowded cores one report in many is bad, and a worker that had got well was still out after a minute, in two runs of two. That time now counts from the verdict. The next run passed, but had twice the cores, so the cause is not proven.
 - *The best deal is the one that saves the most.* It gave a team 17 workers in place of 9 for a tenth less strain. It now stops at four fifths of the best saving.
 
 ## What was measured
