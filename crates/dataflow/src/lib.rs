@@ -54,6 +54,7 @@ pub use crew::{Pool, wake_promptly};
 pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use freshet_operators::sizes::Sizes;
+pub use loading::prepare;
 pub use one_shot::{Incremental, OneShot};
 pub use source::without_late_rows;
 pub use streamed::{Pipeline, Streamed};

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshet_protocol::Vnode;
-use freshet_protocol::engine::{Halt, Load};
+use freshet_protocol::engine::{Halt, Load, Prepared};
 use freshet_state::Decoded;
 
 use crate::crew::waiting;
@@ -49,6 +49,17 @@ fn malformed(vnode: Vnode, reason: impl std::fmt::Display) -> Halt {
     Halt::Malformed(format!("vnode {vnode}: {reason}"))
 }
 
+/// As [`freshet_protocol::engine::Prepare`], for a vnode that is only preloaded. One may take seconds, for which it would otherwise
+/// keep a lane from all stages. Sections that are malformed are left to [`Lane::load`], which reports them.
+pub fn prepare(load: &Load) -> Prepared {
+    let prepared = || {
+        let (state, history) = split_sections(load.vnode, &load.sections).ok()?;
+        let state = Decoded::new(load.vnode, load.fresh, &state, |_| true).ok()?.warmed()?;
+        Some(Prepared::new((state, CheckedSections::new(&history).ok()?)))
+    };
+    prepared().unwrap_or_default()
+}
+
 impl Lane {
     pub fn load(&mut self, loads: &[&Load], threads: usize) -> Result<(), Halt> {
         self.stirred = true;
@@ -62,6 +73,11 @@ impl Lane {
         let parts = parts.collect::<Result<Vec<_>, Halt>>()?;
         let bytes: usize = loads.iter().flat_map(|load| &load.sections).map(Bytes::len).sum();
         let decoded = map_on_threads(threads.min(bytes / THREAD_BYTES_MIN), &parts, |(load, (state, history))| {
+            if !is_owned(load.vnode)
+                && let Some((state, history)) = load.prepared.take::<(Decoded<'static>, CheckedSections)>()
+            {
+                return (Ok(state), Ok(history));
+            }
             let is_wanted = |node| !is_owned(load.vnode) || needed.includes(node);
             (Decoded::new(load.vnode, load.fresh, state, is_wanted), CheckedSections::new(history))
         });

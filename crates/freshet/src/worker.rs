@@ -120,6 +120,7 @@ pub async fn run(flags: Flags) -> Result<()> {
             cache: Some(cache),
             process: process.clone(),
             scanner: Some(scanner.clone()),
+            prepare: freshet_dataflow::prepare,
             ..Config::new(flags.node.name.as_str().into(), address, threads, memory)
         };
         std::io::Result::Ok((config, compute))

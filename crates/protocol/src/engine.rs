@@ -11,7 +11,9 @@
 //! - An epoch whose `catalog`, `built` or [`Work::is_restoring`] differs from its predecessor's, or that
 //!   [`Work::builds_on_finished_epochs`], begins only when all earlier epochs have finished.
 
+use std::any::Any;
 use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -271,11 +273,30 @@ pub struct Layout {
 }
 
 /// What [`Engine::save`] gave for a vnode, oldest first, to be applied on top of its state or, if `fresh`, of nothing.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug)]
 pub struct Load {
     pub vnode: Vnode,
     pub fresh: bool,
     pub sections: Vec<Bytes>,
+    pub prepared: Prepared,
+}
+
+/// Does the work of a load that needs no engine. Any thread may, while the engine's stages go on.
+pub type Prepare = fn(&Load) -> Prepared;
+
+/// What a [`Prepare`] has made of a load's sections, if anything. An engine that finds nothing here does that work itself.
+#[derive(Clone, Debug, Default)]
+pub struct Prepared(Arc<Mutex<Option<Box<dyn Any + Send>>>>);
+
+impl Prepared {
+    pub fn new(work: impl Any + Send) -> Prepared {
+        Prepared(Arc::new(Mutex::new(Some(Box::new(work)))))
+    }
+
+    /// Only the first to ask gets it.
+    pub fn take<T: Any>(&self) -> Option<T> {
+        self.0.lock().ok()?.take()?.downcast().ok().map(|work| *work)
+    }
 }
 
 /// What comes after a stage. All members agree on which it is.

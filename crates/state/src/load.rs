@@ -72,6 +72,17 @@ impl<'a> Decoded<'a> {
     }
 }
 
+impl Decoded<'_> {
+    /// For a fresh vnode that is only preloaded: does all that [`State::install`] would, but for the bookkeeping.
+    pub fn warmed(self) -> Option<Decoded<'static>> {
+        let (Decoded { vnode, edits, contents: Contents::Whole(mut shards) }, mut scratch) = (self, Vec::new()) else {
+            return None;
+        };
+        shards.iter_mut().for_each(|(_, shard)| shard.warm(vnode, &mut scratch));
+        Some(Decoded { vnode, edits, contents: Contents::Whole(shards) })
+    }
+}
+
 /// The tables whose earlier records a new run has taken over, in order. A merge has none, since it changes no contents.
 fn flushed_tables(edit: &RunEdit) -> Vec<TableName> {
     let flushed = edit.run.iter().filter(|_| edit.replaces.is_empty());

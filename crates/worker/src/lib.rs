@@ -76,6 +76,8 @@ pub struct Config {
     pub chain_links_max: usize,
     /// One job loads about this much, so that epochs get a turn between a preloaded vnode's jobs.
     pub load_bytes_per_thread: usize,
+    /// The engine's own, for the vnodes that are preloaded.
+    pub prepare: freshet_protocol::engine::Prepare,
     /// A successor keeps sections of this size packed for each loss, and the rest loaded. A thread unpacks and decodes them in about
     /// a third of a second.
     pub packed_bytes_per_thread: u64,
@@ -104,6 +106,7 @@ impl Config {
             exchange: freshet_exchange::Budget::of_worker(memory_budget),
             chain_links_max: 128,
             load_bytes_per_thread: 1024 * 1024,
+            prepare: |_| Default::default(),
             packed_bytes_per_thread: 48 << 20,
             step_checkpoint_interval: std::time::Duration::from_secs(3),
             cache: None,

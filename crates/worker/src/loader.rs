@@ -16,6 +16,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 
+use crate::aside;
 use crate::checkpoint::link::{Found, Unpacker, Wanted};
 use crate::holdings::{Holdings, Lack};
 use crate::shelf::Shelf;
@@ -32,8 +33,11 @@ const GROUP_BYTES_MIN: u64 = 24 * 1024 * 1024;
 const COPIES_GROUP_BYTES: u64 = 8 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
 const GROUPS_MAX: u64 = 2;
+/// Fewer bytes of sections take the engine only a few milliseconds, which are not worth a thread.
+const PREPARED_BYTES_MIN: usize = 256 * 1024;
 
 type Chains = Vec<(Vnode, Chain)>;
+type Reads = BoxStream<'static, Result<Read, StoreError>>;
 
 /// The sections that make up for a lack.
 pub struct Read {
@@ -60,7 +64,7 @@ pub struct Loader {
     bulk: Arc<Bulk>,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
     unread: VecDeque<Lack>,
-    reading: SelectAll<BoxStream<'static, Result<Read, StoreError>>>,
+    reading: SelectAll<Reads>,
     /// What is wanted of `reading`. Anything else that it yields is dropped.
     awaited: BTreeMap<Vnode, Lack>,
     read: VecDeque<Read>,
@@ -70,6 +74,8 @@ pub struct Loader {
     pub new_runs: Vec<Extent>,
     /// The preloaded vnodes that are to stay, until the others have been dismissed.
     staying: Option<BTreeSet<Vnode>>,
+    /// Whether its vnodes are only preloaded, so that the epochs go on meanwhile.
+    is_beside_epochs: bool,
 }
 
 pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<Chains, StoreError> {
@@ -79,7 +85,7 @@ pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Res
 }
 
 /// Reads what these vnodes lack together, and yields each as soon as its sections are unpacked.
-pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<'static, Result<Read, StoreError>> {
+pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> Reads {
     let read = async move {
         let wanted = Vec::from_iter(lacks.iter().map(Lack::wanted));
         let unpacker = Unpacker::read(&shelf, &wanted, &bulk).await?;
@@ -89,6 +95,21 @@ pub fn read_group(shelf: Shelf, lacks: Vec<Lack>, bulk: Arc<Bulk>) -> BoxStream<
         }))
     };
     read.try_flatten_stream().boxed()
+}
+
+/// Has each large vnode that is new here made ready for the engine on another thread.
+fn prepared(reads: Reads, &Shelf { threads, prepare, .. }: &Shelf) -> Reads {
+    let prepare = move |mut read: Read| {
+        let is_large = read.load.sections.iter().map(|section| section.len()).sum::<usize>() >= PREPARED_BYTES_MIN;
+        let is_due = threads > 0 && read.load.fresh && is_large;
+        aside::on_own_thread(is_due, true, async move {
+            if is_due {
+                read.load.prepared = prepare(&read.load);
+            }
+            Ok(read)
+        })
+    };
+    reads.map_ok(prepare).try_buffered(threads.max(1)).boxed()
 }
 
 impl Loader {
@@ -116,6 +137,7 @@ impl Loader {
             pending_bytes: 0,
             new_runs: Vec::new(),
             staying: None,
+            is_beside_epochs: false,
         }
     }
 
@@ -132,8 +154,11 @@ impl Loader {
         preloads.indexes.iter_mut().for_each(|(_, vnodes)| vnodes.retain(|&vnode| !holdings.owns(vnode)));
         let staying = preloads.indexes.iter().flat_map(|(_, vnodes)| vnodes).chain(others).copied().collect();
         let staying = Some(staying).filter(|staying| holdings.has_preloads_beside(staying));
-        let loader =
-            Loader { staying, ..Loader::new(shelf, &preloads, upto.max(preloads.step), holdings, memory_budget) };
+        let loader = Loader {
+            staying,
+            is_beside_epochs: true,
+            ..Loader::new(shelf, &preloads, upto.max(preloads.step), holdings, memory_budget)
+        };
         loader.bulk.set_can_wait(true);
         loader
     }
@@ -187,7 +212,8 @@ impl Loader {
             }
             self.pending_bytes += bytes;
             self.awaited.extend(group.iter().map(|lack| (lack.vnode, lack.clone())));
-            self.reading.push(read_group(self.shelf.clone(), group, Arc::clone(&self.bulk)));
+            let reads = read_group(self.shelf.clone(), group, Arc::clone(&self.bulk));
+            self.reading.push(if self.is_beside_epochs { prepared(reads, &self.shelf) } else { reads });
         }
         let mut progress = Poll::Pending;
         while let Poll::Ready(Some(read)) = self.reading.poll_next_unpin(cx) {
@@ -222,7 +248,7 @@ impl Loader {
     /// loaded, or as dismissed, so the job must be the engine's next.
     pub fn take(&mut self, bytes_max: usize, vnodes_min: usize, holdings: &mut Holdings) -> Option<Parcel> {
         if let Some(staying) = self.staying.take() {
-            let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new() };
+            let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new(), prepared: Default::default() };
             let loads = holdings.dismiss_preloads(&staying).into_iter().map(empty).collect();
             return Some(Parcel { loads, bytes: 0 });
         }
@@ -281,7 +307,7 @@ impl Lack {
         let tail = sections.split_off(sections.len() - self.tail.len());
         let sections = sections.into_iter().filter(|section| Some(section.epoch) > self.have);
         let sections = sections.chain(tail).map(|section| section.bytes).collect();
-        let load = Load { vnode: self.vnode, fresh: self.have.is_none(), sections };
+        let load = Load { vnode: self.vnode, fresh: self.have.is_none(), sections, prepared: Default::default() };
         Read { lack: self, load, stored_bytes: found.stored_bytes }
     }
 

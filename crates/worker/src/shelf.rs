@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use foldhash::HashMap;
 use freshet_protocol::Extent;
+use freshet_protocol::engine::{Prepare, Prepared};
 use freshet_store::{Bulk, Store, StoreError};
 
 use crate::{Config, Process};
@@ -25,12 +26,13 @@ pub struct Shelf {
     pub threads: usize,
     /// Its other seats may be reading too.
     pub process: Process,
+    pub prepare: Prepare,
     links: Arc<Mutex<HashMap<Extent, Bytes>>>,
 }
 
 impl Shelf {
     pub fn new(store: Store, threads: usize) -> Shelf {
-        Shelf { store, threads, process: Process::default(), links: Arc::default() }
+        Shelf { store, threads, process: Process::default(), prepare: |_| Prepared::default(), links: Arc::default() }
     }
 
     /// With as many of a worker's threads as its memory allows.
@@ -38,6 +40,7 @@ impl Shelf {
         let threads = if config.cache.is_some() { config.threads.into() } else { 0 };
         Shelf {
             process: config.process.clone(),
+            prepare: config.prepare,
             ..Shelf::new(store, (config.memory_budget / BUDGET_PER_THREAD).min(threads) as usize)
         }
     }

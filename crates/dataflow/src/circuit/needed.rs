@@ -91,7 +91,17 @@ mod tests {
             saving.state.tables(node, Epoch(1)).map(0).put(Key::new(vnode, b"key"), b"value");
         }
         let (_, section) = saving.save(Epoch(0).into(), Epoch(1).into(), &[vnode]).remove(0);
-        loading.load(&[&freshet_protocol::engine::Load { vnode, fresh: true, sections: vec![section] }], 1).unwrap();
+        loading
+            .load(
+                &[&freshet_protocol::engine::Load {
+                    vnode,
+                    fresh: true,
+                    sections: vec![section],
+                    prepared: Default::default(),
+                }],
+                1,
+            )
+            .unwrap();
         let loaded: HashSet<_> = loading.state.footprints().map(|(node, _)| node).collect();
         assert_eq!(loaded, running(&child));
         assert!(loaded.len() + 2 < running(&parent).len(), "a table, a view and some operators are left out");

@@ -557,7 +557,9 @@ fn record(calls: &mut Option<Vec<(Rank, Call)>>, rank: Rank, call: impl FnOnce()
 fn load(sections: &BTreeMap<Vnode, Vec<Bytes>>, engine: &mut Dataflow, vnodes: impl Iterator<Item = (Vnode, usize)>) {
     let rest = |(vnode, loaded): (Vnode, usize)| {
         let sections = sections.get(&vnode).map_or(&[][..], |sections| &sections[loaded..]);
-        Load { vnode, fresh: loaded == 0, sections: sections.to_vec() }
+        let load = Load { vnode, fresh: loaded == 0, sections: sections.to_vec(), prepared: Default::default() };
+        // So the engine's tests go both ways.
+        if vnode.0 % 2 == 1 { Load { prepared: crate::prepare(&load), ..load } } else { load }
     };
     engine.load(&Vec::from_iter(vnodes.map(rest))).expect("they were saved by an engine");
 }

@@ -75,6 +75,10 @@ impl Keep {
 
     pub fn loads(&self, kept: KeptId, vnodes: impl Iterator<Item = Vnode>) -> Vec<Load> {
         let sections = &self.0[kept.0 as usize].sections;
-        vnodes.filter_map(|vnode| Some(Load { vnode, fresh: true, sections: sections.get(&vnode)?.clone() })).collect()
+        vnodes
+            .filter_map(|vnode| {
+                Some(Load { vnode, fresh: true, sections: sections.get(&vnode)?.clone(), prepared: Default::default() })
+            })
+            .collect()
     }
 }

@@ -413,7 +413,7 @@ impl Engine for Model {
     }
 
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
-        for &Load { vnode, fresh, ref sections } in loads {
+        for &Load { vnode, fresh, ref sections, .. } in loads {
             let is_live = self.owns(vnode) || vnode == Vnode::SHARED;
             assert!(!is_live || self.last.is_none(), "vnode {vnode} is loaded while it is in use");
             if fresh {
