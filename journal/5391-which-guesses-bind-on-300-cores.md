@@ -27,7 +27,7 @@ Each run was offered 1.2M `--forever` events a second for 110 s, with seed 8301 
 1. **Beyond about twelve members, a team gets slower and costlier.** Eleven workers did in 500 ms what 29 did in 1,200. The planner widened any team that was behind, from 16 to 32 in F3, and gained nothing. No worker used over 3.2 of its six cores, even in the team that held all others back.
 2. **Five of the 50 machines lost 60% to 75% of the CPU time that they asked for**, all along. They made 70% of all lateness in F1, at about 100 ms a stage whatever their share. The planner cut their vnodes in 23 generations, to no effect. Both earlier clusters had three to five such machines.
 3. **So many verdicts of slowness in 5191 were true**, which we had taken for self-inflicted. The fault was to take such a worker back, since it looks well while it idles.
-4. **Direct links were no better than hubs** at 17 to 32 members. An empty stage took 13 ms at the median of 8 members, and 23 ms at that of 32.
+4. **Hubs were not the cause.** 5191 was wrong there: its teams had direct links already. An empty stage took 13 ms at the median of 8 members, and 23 ms at that of 32.
 5. Of a worker machine's busy time, the computing threads had 64%, the worker's other threads 14%, the tunnels 15% and the S3 server 4%. No function of ours had over 3% of the computing threads' time.
 
 **A wrong guess.** Page faults were 14% of the computing threads' time in F1, and we suspected the allocator's purging. In F3 they were 1% with and without it. A fresh virtual machine pays for the first touch of each page.
