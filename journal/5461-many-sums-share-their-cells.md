@@ -33,3 +33,6 @@ We chose them because their cost and their state are bounded by the keys, while 
 The cost still grows with the history for sums by several keys, and for sums over a table that other views have a kernel for. That includes all of plain Courier, and views that are created after a table's rows have begun to expire.
 
 Three cases in `audit/cases` made a kernel out of five such views. Their views now compare a fact with its dimension, which keeps the kernel.
+
+## Taken back
+The change is `fcd54afc`, and was reverted on the same day. It gains a third after ten minutes on a coarse key, but loses up to three times from the start on a fine one, such as couriers or customers, and dashboards have both. A stored view keeps its plan, so a wrong choice could not be mended later. Sums over a long history therefore still get slower as it grows, and the changelog says what to do.

@@ -255,7 +255,7 @@ def fork_of_new_view_stops_older_views():
     with Cluster(workers=1) as cluster:
         cluster.run(f"""CREATE TABLE sales (shop INT, item INT, amount INT) WITH (retention = '1 second');
             CREATE TABLE shops (shop INT PRIMARY KEY, region INT); CREATE TABLE items (item INT PRIMARY KEY, kind INT); {FUSE}""")
-        cluster.run(";".join(f"CREATE MATERIALIZED VIEW by_{call} AS SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) WHERE amount <> region GROUP BY 1"
+        cluster.run(";".join(f"CREATE MATERIALIZED VIEW by_{call} AS SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) GROUP BY 1"
                              for call in ("sum", "min", "max", "count", "avg")))
         cluster.run("INSERT INTO shops VALUES (1, 1); INSERT INTO items VALUES (1, 1); INSERT INTO sales VALUES (1, 1, 5)")
         time.sleep(2)
@@ -277,7 +277,7 @@ def fork_of_older_view_stops_new_view():
     with Cluster(workers=1) as cluster:
         cluster.run(f"""CREATE TABLE sales (shop INT, item INT, amount INT) WITH (retention = '1 second');
             CREATE TABLE shops (shop INT PRIMARY KEY, region INT); CREATE TABLE items (item INT PRIMARY KEY, kind INT); {FUSE}""")
-        cluster.run(";".join(f"CREATE MATERIALIZED VIEW by_{call} AS " + costly(f"SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) WHERE amount <> region GROUP BY 1")
+        cluster.run(";".join(f"CREATE MATERIALIZED VIEW by_{call} AS " + costly(f"SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) GROUP BY 1")
                              for call in ("sum", "min", "max", "count", "avg")))
         cluster.run("INSERT INTO shops VALUES (1, 1); INSERT INTO items VALUES (1, 1); INSERT INTO sales VALUES (1, 1, 5)")
         time.sleep(2)

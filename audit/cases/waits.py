@@ -63,7 +63,7 @@ def stop_of_older_views_stops_new_view():
             CREATE TABLE shops (shop INT PRIMARY KEY, region INT) WITH (on_conflict = 'replace'); CREATE TABLE items (item INT PRIMARY KEY, kind INT) WITH (on_conflict = 'replace');
             CREATE TABLE fuse (id INT)""")
         c.run(";".join(f"""CREATE MATERIALIZED VIEW by_{call} AS SELECT * FROM
-            (SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) WHERE amount <> region GROUP BY 1) q, ({fuse}) f"""
+            (SELECT region, {call}(amount) FROM sales JOIN shops USING (shop) GROUP BY 1) q, ({fuse}) f"""
                        for call in ("sum", "min", "max", "count", "avg")))
         c.run("INSERT INTO shops VALUES (1, 1); INSERT INTO items VALUES (1, 1); INSERT INTO sales VALUES (1, 1, 5)")
         time.sleep(2)
