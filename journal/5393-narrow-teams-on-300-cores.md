@@ -31,3 +31,6 @@ A vnode that is new to a worker, and only preloaded, is now decoded, netted and 
 | Leave large vnodes packed. | Their owner's crash would cost those seconds, and at the target most vnodes are large. |
 | Decode in the engine's job, but outside the lane. | Answers to gateways wait for that job, and no stage starts beside one that is half a second old. |
 | **The loader has the engine's pure function run beside it.** | The engine decodes whatever comes unprepared, so the simulator needs no threads. |
+
+## The question of run G2
+With that, and a planner that deals sooner, do 300 cores hold 700,000 events a second, of which run D of 5191 took 510,000? Are the views equal to DuckDB's?
