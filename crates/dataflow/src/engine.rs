@@ -117,6 +117,7 @@ impl Dataflow {
 
     /// For tests: has its operators work with other sizes of shards and chunks than usual.
     pub fn set_sizes(&mut self, sizes: Sizes) {
+        self.stages.settings.lock().sizes = sizes;
         self.stages.lanes.iter().for_each(|mut lane| lane.sizes = sizes);
     }
 

@@ -31,7 +31,7 @@ use crate::circuit::{Circuit, NeededState, Scope, Spares, TOO_MANY_ROWS, broken,
 use crate::history::History;
 use crate::lanes::Lanes;
 use crate::ledger;
-use crate::run::{Agenda, Call, Duty, Flight, Help, Hold, LanePart, Morsel, NO_HELP, Room, Run, StageInput, morsels};
+use crate::run::{Agenda, Call, Flight, Hold, LanePart, NO_POOL, Offer, Room, Run, StageInput, morsels};
 use crate::saving::Saving;
 use crate::unfinished::changes::{self, CopySizes};
 use crate::unfinished::queue::Queue;
@@ -292,44 +292,39 @@ impl Lane {
     }
 
     /// Whether the running stage of an epoch may send more than it has to.
-    pub fn can_help(&mut self, epoch: Epoch) -> bool {
-        self.layout.as_ref().is_some_and(|layout| !layout.is_frugal) && self.flight(epoch).has_fuel()
+    pub fn has_fuel(&mut self, epoch: Epoch) -> bool {
+        self.flight(epoch).has_fuel()
     }
 
     /// Runs a morsel that has the lane to itself.
-    pub fn call(&mut self, epoch: Epoch, probe: &Arc<Probe>, help: Help, calls: Vec<Call>) -> Result<(), Halt> {
-        self.run(epoch, probe, help, |run, lane| run.call(calls, &mut Hold::Whole(lane, run.flight.step)))
+    pub fn call(&mut self, epoch: Epoch, probe: &Arc<Probe>, offer: Offer, calls: Vec<Call>) -> Result<(), Halt> {
+        self.run(epoch, probe, offer, |run, lane| run.call(calls, &mut Hold::Whole(lane, run.flight.step)))
     }
 
-    /// Runs a morsel that has these claims on one of the lanes. Returns the morsels that follow from it.
+    /// Runs a morsel that has these claims on one of the lanes.
     pub fn call_beside_others(
         (lanes, index): (&Lanes, usize),
         epoch: Epoch,
         probe: &Arc<Probe>,
-        (claims, help): (&[u32], Help),
+        (claims, offer): (&[u32], Offer),
         calls: Vec<Call>,
-    ) -> Result<Vec<Morsel>, Halt> {
+    ) -> Result<(), Halt> {
         let mut lane = lanes.lock(index);
         let footing = lane.footing();
         let (mut part, origin) = lane.flight(epoch).split_off(|vertex| footing.circuit.is_claimed(vertex, claims));
         drop(lane);
         let mut hold = Hold::Part(LanePart { lanes, index, step: part.step, probe });
-        let outcome = footing.run(&mut part, probe, help, |run| {
-            run.claims = Some(claims);
-            run.call(calls, &mut hold)
-        });
-        let handed = std::mem::take(&mut part.handed).into_iter();
-        let pushes = handed.map(|(vertex, batches)| Call { vertex, duty: Duty::Push(batches) }).collect();
+        let outcome = footing.run(&mut part, probe, offer, |run| run.call(calls, &mut hold));
         let mut lane = lanes.lock(index);
         (lane.stirred, lane.is_torn) = (true, lane.is_torn || outcome.is_err());
         outcome?;
         lane.flight(epoch).rejoin(part, &origin);
-        Ok(morsels(&footing.circuit, pushes, Some(0)))
+        Ok(())
     }
 
     /// All morsels of the stage have run. Unless it `is_alone`, those of other epochs may be running.
     pub fn close_stage(&mut self, epoch: Epoch, probe: &Arc<Probe>, is_alone: bool) -> Result<Closed, Halt> {
-        self.run(epoch, probe, NO_HELP, |run, lane| {
+        self.run(epoch, probe, NO_POOL, |run, lane| {
             if is_alone { run.close_stage(lane) } else { probe.in_the_way(|| run.close_stage(lane)) }
         })?;
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
@@ -358,7 +353,7 @@ impl Lane {
         probe: &Arc<Probe>,
     ) -> Result<Closed, Halt> {
         for morsel in self.open_stage(epoch, stage, input, None)?.morsels {
-            self.call(epoch, probe, NO_HELP, morsel.calls)?;
+            self.call(epoch, probe, NO_POOL, morsel.calls)?;
         }
         self.close_stage(epoch, probe, true)
     }
@@ -377,12 +372,12 @@ impl Lane {
         &mut self,
         epoch: Epoch,
         probe: &Arc<Probe>,
-        help: Help,
+        offer: Offer,
         task: impl FnOnce(&mut Run, &mut Lane) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
         let mut flight = std::mem::take(self.flight(epoch));
         self.state.enter(flight.step);
-        let outcome = self.footing().run(&mut flight, probe, help, |run| task(run, self));
+        let outcome = self.footing().run(&mut flight, probe, offer, |run| task(run, self));
         *self.flight(epoch) = flight;
         (self.stirred, self.is_torn) = (true, self.is_torn || outcome.is_err());
         outcome
@@ -464,12 +459,12 @@ impl Footing {
         &'a self,
         flight: &'a mut Flight,
         probe: &'a Arc<Probe>,
-        help: Help<'a>,
+        offer: Offer<'a>,
         task: impl FnOnce(&mut Run<'a>) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
         let (step, account) = (flight.step, std::mem::take(&mut flight.account));
         probe.reset();
-        let mut run = Run::new(&self.circuit, &self.layout, &self.owned, flight, self.room, probe, help);
+        let mut run = Run::new(&self.circuit, &self.layout, &self.owned, flight, self.room, probe, offer);
         let work = || catch_unwind(AssertUnwindSafe(|| self.sizes.apply(|| task(&mut run))));
         let outcome = match &self.limits {
             Some(limits) => {

@@ -20,7 +20,7 @@ use crate::errors::Cause;
 use crate::history::Logged;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
-use crate::run::{NO_HELP, StageInput};
+use crate::run::{NO_POOL, StageInput};
 
 /// For the records of one query. Its state takes about as much again.
 const BUDGET_BYTES: u64 = 1 << 30;
@@ -70,7 +70,7 @@ impl OneShot {
     /// Adds rows, with positive counts, to a relation that the query reads.
     pub fn feed(&mut self, source: Source, rows: Batch) {
         if let (Ok(()), Some(table)) = (&self.progress, self.tables.get(&source)) {
-            self.progress = self.lane.run(self.epoch, &self.probe, NO_HELP, |run, _| {
+            self.progress = self.lane.run(self.epoch, &self.probe, NO_POOL, |run, _| {
                 let source = Port { vertex: run.circuit.entrances[table].vertex, index: 0 };
                 Ok(rows.chunks().try_for_each(|rows| run.emit(source, &rows))?)
             });
@@ -126,7 +126,7 @@ impl OneShot {
         self.progress.clone()?;
         let mut payloads = Vec::new();
         // This flushes what was fed.
-        self.lane.call(self.epoch, &self.probe, NO_HELP, Vec::new())?;
+        self.lane.call(self.epoch, &self.probe, NO_POOL, Vec::new())?;
         for stage in 0..=self.lane.circuit.depth() {
             payloads =
                 self.lane.run_stage(self.epoch, stage, StageInput::Payloads(payloads), &self.probe)?.payloads.concat();

@@ -14,6 +14,7 @@ mod kernel;
 mod keys;
 mod message;
 mod narrow;
+mod pooled;
 mod readers;
 mod registry;
 mod replay;
@@ -32,6 +33,7 @@ use freshet_operators::{Built, Input};
 use freshet_plan::{Catalog, Graph, NodeId, Stream, Task};
 
 use crate::erasure::Erasure;
+pub use crate::pooled::{PooledReaders, ReadersPart};
 use crate::readers::Member;
 use crate::shape::Shape;
 use crate::watch::Interests;
@@ -93,6 +95,11 @@ impl<'a> Kernels<'a> {
         retained.kept_since.keys().for_each(|column| is_kept[*column] = true);
         is_kept.truncate(shape.fact_types.len());
         Some(Erasure::new(self.catalog.tables.get(&retained.table).and_then(|table| table.retention), is_kept))
+    }
+
+    /// `None` unless the node is a kernel.
+    pub fn pooled_readers(&self, id: NodeId) -> Option<PooledReaders> {
+        Some(PooledReaders::new(self.graph, id, &self.kernels.get(&id)?.1))
     }
 
     /// As [`Input::concerns`], for a node's input.

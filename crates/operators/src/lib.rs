@@ -32,7 +32,7 @@ mod watermark;
 mod window;
 
 pub use aggregate::PartialRecords;
-pub use aggregate::Partials;
+pub use aggregate::{Partials, families};
 pub use deadlines::Deadlines;
 pub use evaluate::{Evaluator, Predicate};
 pub use forget::{Forget, Horizon, Slots};

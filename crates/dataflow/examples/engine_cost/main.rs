@@ -9,7 +9,7 @@ mod trace;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::Parser;
@@ -65,6 +65,9 @@ struct Flags {
     explain: Vec<String>,
     #[arg(long, default_value_t = 4)]
     members: usize,
+    /// Those of each member. With several, the report also has the time on the clock.
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
     /// The size of the pool that the views are planned for, if the members are only one of its teams.
     #[arg(long)]
     pool_workers: Option<usize>,
@@ -110,6 +113,8 @@ struct Cost {
     /// The sum over the epochs of the busiest member's time, for which all others wait.
     busiest: Duration,
     bytes: usize,
+    /// The time on the clock, of all members.
+    elapsed: Duration,
     /// The operator that took the most time on the member that was the busiest so far in the current epoch.
     hotspot: Option<Hotspot>,
     /// The sum of those over the epochs, in microseconds, by operator and view.
@@ -118,8 +123,9 @@ struct Cost {
 
 impl Cost {
     fn time<T>(&mut self, member: usize, task: impl FnOnce() -> T) -> T {
-        let start = cpu_time();
+        let (start, began) = (cpu_time(), Instant::now());
         let result = task();
+        self.elapsed += began.elapsed();
         self.lately.resize(self.lately.len().max(member + 1), Duration::ZERO);
         self.lately[member] += cpu_time() - start;
         result
@@ -143,7 +149,8 @@ impl Cost {
     fn plus(mut self, other: &Self) -> Self {
         self.members.resize(self.members.len().max(other.members.len()), Duration::ZERO);
         self.members.iter_mut().zip(&other.members).for_each(|(sum, time)| *sum += *time);
-        Self { busiest: self.busiest + other.busiest, bytes: self.bytes + other.bytes, ..self }
+        let (busiest, elapsed) = (self.busiest + other.busiest, self.elapsed + other.elapsed);
+        Self { busiest, elapsed, bytes: self.bytes + other.bytes, ..self }
     }
 
     fn seconds(&self) -> f64 {
@@ -154,7 +161,7 @@ impl Cost {
 fn cpu_time() -> Duration {
     let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: it only writes to `now`.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut now) };
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut now) };
     Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
 }
 
@@ -198,7 +205,8 @@ impl Bench {
         owners.shuffle(&mut SmallRng::seed_from_u64(flags.seed));
         let owners = Owners::from(owners);
         let engine = |me| {
-            let (mut engine, (checkpoint, stopped, built)) = (Dataflow::new(1, u64::MAX), Default::default());
+            let (mut engine, (checkpoint, stopped, built)) =
+                (Dataflow::new(flags.threads, u64::MAX), Default::default());
             engine.restart(
                 Layout {
                     me: Rank(me),
@@ -439,6 +447,9 @@ impl Bench {
                 .map(|time| time.as_secs_f64() * members / total);
             let (each, megabytes) = (total * 1e6 / members / epochs as f64, cost.bytes as f64 / 1e6);
             print!("{name:9} {total:7.3} {each:22.0} {busiest:13.2} {in_an_epoch:12.2} {megabytes:8.1}");
+            if self.flags.threads > 1 {
+                print!("  ({:.3} s on the clock)", cost.elapsed.as_secs_f64());
+            }
             let mut hotspots = Vec::from_iter(&cost.hotspots);
             hotspots.sort_by_key(|(_, micros)| std::cmp::Reverse(**micros));
             for (operator, micros) in hotspots.into_iter().take(3) {

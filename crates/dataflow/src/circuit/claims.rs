@@ -20,16 +20,6 @@ impl Circuit {
         claims.contains(&if self.vertices[vertex].has_state { of_state(vertex) } else { of_input(vertex) })
     }
 
-    /// Whether a task with these claims must leave it to another to push to a vertex.
-    pub fn must_hand_over(&self, vertex: usize, claims: &[u32]) -> bool {
-        self.is_join(vertex) && !claims.contains(&of_input(vertex))
-    }
-
-    /// Whether a vertex is a join. Its halves share its hot keys, and so are one object.
-    fn is_join(&self, vertex: usize) -> bool {
-        self.vertices[vertex].kind == Kind::Join
-    }
-
     pub fn claim_sender(&self, vertex: usize, claims: &mut Vec<u32>) {
         claims.push(of_input(vertex));
     }
@@ -41,15 +31,13 @@ impl Circuit {
         claims.extend((this.kind == Kind::Kernel).then(|| of_state(this.inputs[0].vertex)));
     }
 
-    /// All that a vertex's output passes through, up to the sending halves. A kernel's call is too long to keep a join
-    /// from receiving an earlier epoch, or its other input from a later one. So it leaves joins out.
+    /// All that a vertex's output passes through, up to the sending halves.
     pub fn claim_readers(&self, vertex: usize, claims: &mut Vec<u32>) {
         claims.extend_from_slice(self.vertices[vertex].reach.get_or_init(|| {
             let (mut unvisited, mut reach) = (vec![vertex], BTreeSet::new());
-            let is_kernel = self.vertices[vertex].kind == Kind::Kernel;
             while let Some(vertex) = unvisited.pop() {
                 let readers = self.vertices[vertex].outputs.iter().flat_map(|output| &output.readers);
-                let readers = readers.map(|reader| reader.vertex).filter(|reader| !is_kernel || !self.is_join(*reader));
+                let readers = readers.map(|reader| reader.vertex);
                 let new = readers.filter(|reader| reach.insert(of_input(*reader)));
                 unvisited.extend(new.filter(|reader| !self.vertices[*reader].has_state));
             }

@@ -256,6 +256,8 @@ is_only_counted: matches!(&self.graph.nodes[&stream.node].task, Task::Totals(it)
                 let narrowing =
                     narrowed.and_then(|it| self.circuit.narrowings.get(&it)).filter(|_| !self.restored.contains(&id));
                 self.circuit.purges.extend(narrowing.map(|narrowing| Purge::new(vertex, narrowing)));
+                let pooled = self.is_shared.then(|| self.kernels.pooled_readers(id)).flatten();
+                self.circuit.pooled.extend(pooled.map(|readers| (vertex, readers.into())));
                 self.circuit.vertices[vertex].sender = sender.map(Claimed::new);
                 self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;

@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
+use freshet_kernel::PooledReaders;
 use freshet_operators::{Operator, Transform, Wake};
 use freshet_plan::{Graph, NodeId, Op, Placement, Seed, Stream, Table, Task, TeamCatalog, Type};
 use freshet_protocol::engine::Halt;
@@ -116,6 +117,8 @@ pub struct Circuit {
     /// The operators whose receiving halves have left something to send.
     pub unsent: Mutex<BTreeSet<usize>>,
     pub entrances: BTreeMap<TableId, Entrance>,
+    /// By the vertex of each kernel, if several threads may run the circuit.
+    pub pooled: BTreeMap<usize, Arc<PooledReaders>>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
     /// The graph's nodes that run, each after its inputs.

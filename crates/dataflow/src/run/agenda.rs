@@ -3,12 +3,15 @@
 //! The operators of a stage do not depend on each other. They only have vertices in common that they emit to, and a morsel
 //! claims those. So the outcome does not depend on how the calls are bundled, or on which go first.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use freshet_kernel::{PooledReaders, ReadersPart};
 use freshet_operators::Records;
-use freshet_rows::{Batch, Malformed};
+use freshet_rows::Malformed;
 
 use super::Flight;
-use crate::circuit::{Circuit, is_new_minute};
+use crate::circuit::{Circuit, Kind, is_new_minute};
 use crate::source::Reading;
 use crate::{backlog, ledger, unfinished};
 
@@ -33,6 +36,8 @@ pub struct Morsel {
     pub claims: Option<Vec<u32>>,
     /// About how long it will take.
     pub nanos: u64,
+    /// The kernels that it calls.
+    pub kernels: Vec<usize>,
 }
 
 pub struct Call {
@@ -54,10 +59,8 @@ pub enum Duty {
     },
     /// The vertex keeps late rows.
     Expire,
-    /// A kernel's readers take rows that it has made on another lane.
-    Emit(Batch),
-    /// An operator's sending half takes what another morsel has [handed over](Flight::handed).
-    Push(Vec<(usize, Batch)>),
+    /// Some of a kernel's readers take the rows of all lanes. Their times may be noted.
+    ReadPooled(ReadersPart, Option<Arc<PooledReaders>>),
     /// An operator sends what its receiving half has left.
     Flush,
 }
@@ -72,7 +75,7 @@ impl Call {
             Duty::Sweep => (3, self.vertex, 0),
             Duty::Receive { .. } => (3, self.vertex, 1),
             Duty::Expire => (3, self.vertex, 2),
-            Duty::Emit(_) | Duty::Push(_) | Duty::Flush => (4, self.vertex, 0),
+            Duty::ReadPooled(..) | Duty::Flush => (4, self.vertex, 0),
         }
     }
 
@@ -90,8 +93,8 @@ impl Call {
     fn add_claims(&self, circuit: &Circuit, claims: &mut Vec<u32>) {
         match &self.duty {
             Duty::Read(readings) => circuit.claim_entrance(&circuit.entrances[&readings[0].input.table], claims),
-            Duty::Push(_) | Duty::Flush => circuit.claim_sender(self.vertex, claims),
-            Duty::Emit(_) => circuit.claim_readers(self.vertex, claims),
+            Duty::Flush => circuit.claim_sender(self.vertex, claims),
+            Duty::ReadPooled(..) => circuit.claim_readers(self.vertex, claims),
             Duty::Sweep | Duty::Expire => circuit.claim_receiver(self.vertex, claims),
             Duty::Receive { .. } => {
                 circuit.claim_receiver(self.vertex, claims);
@@ -195,11 +198,17 @@ pub fn morsels(circuit: &Circuit, calls: Vec<Call>, nanos: Option<u64>) -> Vec<M
                 || nanos.is_none_or(|nanos| open.nanos + takes < nanos)
         };
         if !morsels.last().is_some_and(fits) {
-            morsels.push(Morsel { calls: Vec::new(), claims: nanos.map(|_| Vec::new()), nanos: 0 });
+            morsels.push(Morsel {
+                calls: Vec::new(),
+                claims: nanos.map(|_| Vec::new()),
+                nanos: 0,
+                kernels: Vec::new(),
+            });
         }
         let open = morsels.last_mut().expect("one was just added");
         open.claims.iter_mut().for_each(|claims| call.add_claims(circuit, claims));
         open.nanos += takes;
+        open.kernels.extend((circuit.vertices[call.vertex].kind == Kind::Kernel).then_some(call.vertex));
         open.calls.push(call);
     }
     morsels

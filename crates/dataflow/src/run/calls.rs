@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use freshet_operators::{OverBudget, Record, Records};
 use freshet_plan::Placement;
-use freshet_rows::{Batch, Malformed};
+use freshet_rows::Malformed;
 
 use super::agenda::{Call, Duty};
 use super::{Flight, Hold, Run};
 use crate::backlog;
-use crate::circuit::Port;
 use crate::lane::{Lane, Stop};
 use crate::ledger::{self, Ledger};
 
@@ -26,16 +25,20 @@ impl Run<'_> {
                 Duty::Sweep => self.sweep(vertex, hold),
                 Duty::Receive { runs, is_woken } => self.deliver(vertex, &runs, is_woken, hold)?,
                 Duty::Expire => self.expire(vertex, hold),
-                Duty::Emit(rows) => self.take_rows(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows))?,
-                Duty::Push(batches) => self.push_handed(vertex, batches)?,
+                Duty::ReadPooled(part, timed_for) => self.read_pooled(vertex, part, timed_for)?,
                 Duty::Flush => _ = self.flight.unflushed.insert(vertex),
             }
         }
         self.check_retractions()?;
+        self.flush_all()?;
+        self.send_errors()
+    }
+
+    pub(super) fn flush_all(&mut self) -> Result<(), OverBudget> {
         while let Some(vertex) = self.flight.unflushed.pop_first() {
             self.timed(vertex, |run| run.flush(vertex))?;
         }
-        self.send_errors()
+        Ok(())
     }
 
     fn read_runs<'r>(&self, runs: &'r [Bytes]) -> Result<Vec<Record<'r>>, Malformed> {
@@ -68,14 +71,6 @@ impl Run<'_> {
             Ok::<_, Stop>(())
         })?;
         self.probe.calm();
-        Ok(())
-    }
-
-    /// They have burnt their fuel already.
-    fn push_handed(&mut self, vertex: usize, batches: Vec<(usize, Batch)>) -> Result<(), OverBudget> {
-        let fuel_left = self.flight.fuel_left;
-        batches.into_iter().try_for_each(|(index, batch)| self.push(Port { vertex, index }, &batch))?;
-        self.flight.fuel_left = fuel_left;
         Ok(())
     }
 

@@ -13,7 +13,6 @@ use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
-use freshet_rows::Batch;
 
 use crate::backlog::Doubts;
 use crate::blame::Account;
@@ -92,8 +91,6 @@ pub struct Flight {
     pub(super) doubts: Doubts,
     /// The vertices that were pushed to and not yet flushed.
     pub(super) unflushed: BTreeSet<usize>,
-    /// By vertex, the batches for operators that the morsel has not claimed, each with its input.
-    pub handed: BTreeMap<usize, Vec<(usize, Batch)>>,
     /// One for each morsel that has been running at once. The last is written to.
     mail: Vec<Mail>,
 }
@@ -195,7 +192,6 @@ impl Flight {
             raised: Raised::default(),
             doubts: Doubts::default(),
             unflushed: BTreeSet::new(),
-            handed: BTreeMap::new(),
         };
         (part, Origin { fuel_left: self.fuel_left, intake: self.intake, account: self.account.clone() })
     }

@@ -7,6 +7,7 @@ mod flight;
 mod frugal;
 mod hold;
 mod limits;
+mod pooled;
 mod retractions;
 mod waiting;
 
@@ -15,7 +16,6 @@ use std::time::Instant;
 
 use arrow::array::ArrayRef;
 use freshet_limits::interruption_point;
-use freshet_operators::sizes::Size;
 use freshet_operators::{
     Context, Emit, Errors, Outbox, OverBudget, Pairing, PartialRecords, Record, Records, Wake, Watermarks,
 };
@@ -30,6 +30,8 @@ pub use self::agenda::{Agenda, Call, Duty, Morsel, StageInput, morsels};
 pub use self::flight::Flight;
 pub use self::hold::{Hold, LanePart};
 pub use self::limits::Room;
+use self::pooled::Stopwatch;
+pub use self::pooled::{NO_POOL, Offer};
 use crate::attribution::Tally;
 use crate::bag::Received;
 use crate::blame::Probe;
@@ -52,15 +54,6 @@ const STORING_NANOS_MIN: u64 = 5_000_000;
 /// A block of 2 KiB that an operator reads stays in memory until it returns. Unlike a record it is not copied, so it counts for less.
 const FUEL_BYTES_PER_BLOCK: u64 = 256;
 
-/// A kernel's call looks for [`Help`] once it has emitted so many rows, and only with batches of the second size. Fewer rows would
-/// not be worth their own pass through all readers.
-const UNHELPED_ROWS: Size = Size::new(16 * 1024);
-const HELPED_ROWS_MIN: Size = Size::new(2 * 1024);
-
-/// Has an idle thread give the rows of the kernel at some vertex to its readers on another lane. False if there is none.
-pub type Help<'a> = &'a dyn Fn(&Circuit, usize, &Batch) -> bool;
-pub const NO_HELP: Help = &|_, _, _| false;
-
 pub struct Run<'a> {
     pub circuit: &'a Circuit,
     pub flight: &'a mut Flight,
@@ -68,7 +61,8 @@ pub struct Run<'a> {
     owned: &'a [bool],
     room: Room,
     pub probe: &'a Probe,
-    help: Help<'a>,
+    offer: Offer<'a>,
+    stopwatch: Option<Stopwatch>,
     /// The vertex that emitted too many rows.
     runaway: Option<usize>,
     /// The vertex that the time since then is charged to.
@@ -78,8 +72,6 @@ pub struct Run<'a> {
     /// The vertices that have lost a row which they never had.
     unsound: BTreeSet<usize>,
     pub tally: Tally,
-    /// `None` if it has the whole lane.
-    pub claims: Option<&'a [u32]>,
 }
 
 impl<'a> Run<'a> {
@@ -90,9 +82,9 @@ impl<'a> Run<'a> {
         flight: &'a mut Flight,
         room: Room,
         probe: &'a Probe,
-        help: Help<'a>,
+        offer: Offer<'a>,
     ) -> Self {
-        let (runaway, running, storing_nanos, unsound, tally, claims) = Default::default();
+        let (runaway, running, storing_nanos, unsound, tally, stopwatch) = Default::default();
         Self {
             circuit,
             flight,
@@ -100,13 +92,13 @@ impl<'a> Run<'a> {
             owned,
             room,
             probe,
-            help,
+            offer,
+            stopwatch,
             runaway,
             running,
             storing_nanos,
             unsound,
             tally,
-            claims,
         }
     }
 
@@ -234,17 +226,16 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
-        if self.claims.is_some_and(|claims| self.circuit.must_hand_over(vertex, claims)) {
-            self.flight.fuel_left.burn(batch.len() as u64, batch.bytes() as u64);
-            self.flight.handed.entry(vertex).or_default().push((index, batch.clone()));
-            return Ok(());
-        }
+    pub fn push(&mut self, input: Port, batch: &Batch) -> Result<(), OverBudget> {
+        self.circuit.costs.count_input(input.vertex, batch.len());
+        self.push_uncounted(input, batch)
+    }
+
+    fn push_uncounted(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
         let mut role = self.circuit.vertices[vertex].input_role().borrow();
         if matches!(*role, Role::Stateless(_) | Role::Stateful(_)) {
             self.flight.unflushed.insert(vertex);
         }
-        self.circuit.costs.count_input(vertex, batch.len());
         self.timed(vertex, |run| match &mut *role {
             Role::Stateless(_) if run.is_too_late_for(vertex, batch) => {
                 run.defer_rows(vertex, batch, 0);
@@ -415,10 +406,7 @@ impl Emit for Emitter<'_, '_> {
             self.run.emit(port, &batch)?;
             return self.run.flush_gathered();
         }
-        let wants_help =
-            this.kind == Kind::Kernel && self.rows > UNHELPED_ROWS.get() as u64 && batch.len() >= HELPED_ROWS_MIN.get();
-        if wants_help && (self.run.help)(self.run.circuit, self.vertex, &batch) {
-            self.run.probe.reads.add_rows(batch.len(), 0);
+        if this.kind == Kind::Kernel && self.run.pool(self.vertex, &batch) {
             return Ok(());
         }
         // The rows of any other operator may be far wider than what it has stored.
@@ -487,6 +475,7 @@ impl Emit for Emitter<'_, '_> {
     fn work(&mut self, outputs: &[u32]) -> Result<(), OverBudget> {
         interruption_point();
         self.run.probe.work_for(self.vertex, outputs);
+        self.run.note_work(self.vertex, outputs);
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Starts an engine's stages, of which several may be running, each of another epoch. Each is a few rounds of [`tasks`].
 
 mod dealing;
+mod pools;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
+use freshet_operators::sizes::Sizes;
 use freshet_protocol::engine::{ConcurrentStages, EngineTimes, Halt, Layout, LazyPayloads, Next, StageEnd};
 use freshet_protocol::step::Step;
 use freshet_protocol::trace::Hotspot;
@@ -58,6 +60,7 @@ pub struct Settings {
     pub is_swapping: fn() -> bool,
     /// As [`crate::Dataflow::find_costly`].
     pub costly: Option<ViewId>,
+    pub sizes: Sizes,
 }
 
 #[derive(Default)]
@@ -88,6 +91,7 @@ impl Stages {
             is_fork: false,
             is_swapping: || false,
             costly: None,
+            sizes: Sizes::Usual,
         };
         let (shared_sources, generation, has_halted) = Default::default();
         Self { crew: crew.into(), lanes, shared_sources, settings: settings.into(), generation, has_halted }

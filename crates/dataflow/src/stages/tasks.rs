@@ -1,5 +1,5 @@
 //! The tasks of one stage. Payloads are sorted by lane. Each lane then *opens* the stage, which gives its morsels, and *closes* it
-//! once all lanes' morsels have run. Until then, a kernel that takes long may have the readers of any lane work on its rows.
+//! once all lanes' morsels have run. Those include the ones that read the kernels' [`pools`].
 
 use std::any::Any;
 use std::cmp::Reverse;
@@ -9,22 +9,27 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
+use freshet_kernel::ReadersPart;
 use freshet_operators::divide_payloads;
 use freshet_protocol::Epoch;
 use freshet_protocol::engine::{Halt, LazyPayloads, Next};
 use freshet_protocol::fork::{Fork, ForkCause};
-use freshet_protocol::step::{Remaining, Step};
+use freshet_protocol::step::{Fuel, Remaining, Step};
 use freshet_protocol::work::Work;
 use freshet_rows::{Batch, Malformed};
 use parking_lot::Mutex;
 
+use super::pools::{self, Drained, Offered, Pools};
 use super::{End, Stages, dealing};
 use crate::blame::Probe;
-use crate::circuit::Circuit;
 use crate::crew::{AT_ONCE, Need, Task, Urgency};
 use crate::lane::{Closed, Lane, reading};
 use crate::run::{Agenda, Call, Duty, Morsel, StageInput};
 use crate::source::Reading;
+
+/// A task of a kernel's readers is as long as so many others. Each computes the terms that it has in common with the rest anew.
+static MORSELS_PER_PART: std::sync::LazyLock<u64> =
+    std::sync::LazyLock::new(|| std::env::var("W_PART").map_or(16, |it| it.parse().unwrap()));
 
 pub struct RunningStage {
     stages: Arc<Stages>,
@@ -34,19 +39,12 @@ pub struct RunningStage {
     tasks: AtomicUsize,
     /// The morsels that have been made and have not ended, and the lanes that have yet to make theirs.
     morsels: AtomicUsize,
+    pools: Mutex<Pools>,
     /// These two are by lane.
-    opened: Mutex<Vec<Option<OpenLane>>>,
+    closes_alone: Mutex<Vec<bool>>,
     closed: Mutex<Vec<Option<Closed>>>,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
     end: Mutex<Option<End>>,
-}
-
-/// A lane that has opened the stage.
-#[derive(Clone, Copy)]
-struct OpenLane {
-    closes_alone: bool,
-    /// It may be given the rows of other lanes' kernels.
-    can_help: bool,
 }
 
 type Followers = Result<Vec<Task>, Halt>;
@@ -58,9 +56,11 @@ fn malformed(error: Malformed) -> Halt {
 impl RunningStage {
     pub fn new(stages: &Arc<Stages>, epoch: Epoch, stage: usize, end: End) -> Arc<Self> {
         let closed = Mutex::new((0..stages.lanes.len()).map(|_| None).collect());
-        let (morsels, opened) = (stages.lanes.len().into(), vec![None; stages.lanes.len()].into());
+        let (morsels, closes_alone) = (stages.lanes.len().into(), vec![false; stages.lanes.len()].into());
+        let pools = Pools::new(stages.lanes.len()).into();
         let (stages, end) = (Arc::clone(stages), Some(end).into());
-        Self { stages, epoch, stage, tasks: 0.into(), morsels, opened, closed, panic: None.into(), end }.into()
+        Self { stages, epoch, stage, tasks: 0.into(), morsels, pools, closes_alone, closed, panic: None.into(), end }
+            .into()
     }
 
     /// It does nothing once any stage has halted.
@@ -146,46 +146,71 @@ impl RunningStage {
         let is_swapping = self.stages.settings.lock().is_swapping;
         let morsel_nanos = self.stages.crew.morsel_nanos().filter(|_| !is_swapping());
         let Agenda { morsels, closes_alone } = lane.open_stage(self.epoch, self.stage, input, morsel_nanos)?;
-        let can_help = morsel_nanos.is_some() && lane.can_help(self.epoch);
-        self.opened.lock()[index] = Some(OpenLane { closes_alone, can_help });
-        Ok(self.after_morsel(index, morsels))
+        self.closes_alone.lock()[index] = closes_alone;
+        let has_fuel = lane.has_fuel(self.epoch);
+        self.pools.lock().open(index, has_fuel, (&lane.circuit, self.stage), &morsels);
+        let may_pool = morsel_nanos.is_some() && *MORSELS_PER_PART > 0;
+        Ok(self.after_morsel(morsels.into_iter().map(|morsel| self.calling(index, morsel, may_pool, None)).collect()))
     }
 
-    /// The tasks for the morsels that follow from it, or else after the last those that close the stage.
-    fn after_morsel(self: &Arc<Self>, index: usize, more: Vec<Morsel>) -> Vec<Task> {
-        let tasks = more.into_iter().map(|morsel| self.calling(index, morsel)).collect();
+    /// The tasks that follow from it, or else after the last those that close the stage.
+    fn after_morsel(self: &Arc<Self>, mut tasks: Vec<Task>) -> Vec<Task> {
+        let complete = self.pools.lock().drain_complete();
+        tasks.extend(complete.into_iter().map(|drained| self.dividing(drained)));
         if self.morsels.fetch_sub(1, SeqCst) > 1 {
             return tasks;
         }
-        let close = |(index, lane): (_, &Option<OpenLane>)| self.closing(index, lane.expect("all agree").closes_alone);
-        self.opened.lock().iter().enumerate().map(close).collect()
+        assert!(self.pools.lock().is_empty(), "all rows of kernels have been read");
+        self.closes_alone.lock().iter().enumerate().map(|(index, is_alone)| self.closing(index, *is_alone)).collect()
     }
 
-    fn calling(self: &Arc<Self>, index: usize, Morsel { calls, claims, nanos }: Morsel) -> Task {
+    /// The morsel may read rows that were `drained` from a pool.
+    fn calling(self: &Arc<Self>, index: usize, morsel: Morsel, may_pool: bool, drained: Option<Arc<Drained>>) -> Task {
+        let Morsel { calls, claims, nanos, kernels } = morsel;
         self.morsels.fetch_add(1, SeqCst);
         self.task(claims.map_or(Need::Lane(index), |it| Need::Part(index, it)), nanos, move |this, probe, need| {
             let (lanes, epoch) = (&this.stages.lanes, this.epoch);
-            let help = &|circuit: &Circuit, kernel, rows: &Batch| this.find_help(index, circuit, kernel, rows);
-            let more = match need {
-                Need::Part(_, claims) => Lane::call_beside_others((lanes, index), epoch, probe, (claims, help), calls)?,
-                _ => lanes.lock(index).call(epoch, probe, help, calls).map(|()| Vec::new())?,
-            };
-            let can_help = lanes.lock(index).can_help(epoch);
-            this.opened.lock()[index].iter_mut().for_each(|lane| lane.can_help &= can_help);
-            Ok(this.after_morsel(index, more))
+            let offer = &|kernel, rows: &Batch, fuel| may_pool && this.offer(index, kernel, rows, fuel);
+            match need {
+                Need::Part(_, claims) => {
+                    Lane::call_beside_others((lanes, index), epoch, probe, (claims, offer), calls)?
+                }
+                _ => lanes.lock(index).call(epoch, probe, offer, calls)?,
+            }
+            drop(drained);
+            let has_fuel = lanes.lock(index).has_fuel(epoch);
+            this.pools.lock().note_morsel(index, has_fuel, &kernels);
+            Ok(this.after_morsel(Vec::new()))
         })
     }
 
-    /// As [`crate::run::Help`], for a kernel on the lane with this index.
-    fn find_help(self: &Arc<Self>, index: usize, circuit: &Circuit, kernel: usize, rows: &Batch) -> bool {
-        let (opened, mut claims) = (self.opened.lock().clone(), Vec::new());
-        circuit.claim_readers(kernel, &mut claims);
-        let others =
-            (index + 1..opened.len()).chain(0..index).filter(|lane| opened[*lane].is_some_and(|it| it.can_help));
-        let Some(helper) = self.stages.crew.idle_lane(others, &claims) else { return false };
-        let calls = vec![Call { vertex: kernel, duty: Duty::Emit(rows.clone()) }];
-        self.stages.crew.add([self.calling(helper, Morsel { calls, claims: Some(claims), nanos: AT_ONCE })]);
-        true
+    /// As [`crate::run::Offer`], for a kernel on the lane with this index.
+    fn offer(self: &Arc<Self>, index: usize, kernel: usize, rows: &Batch, fuel: Fuel) -> bool {
+        let bytes = pools::weight(rows);
+        let Offered { is_taken, drained } = self.pools.lock().offer((index, kernel), rows, bytes, fuel.bytes);
+        if let Some(drained) = drained {
+            self.stages.crew.add([self.dividing(drained)]);
+        }
+        is_taken
+    }
+
+    /// Makes the morsels in which a kernel's readers take these rows.
+    fn dividing(self: &Arc<Self>, mut drained: Drained) -> Task {
+        self.morsels.fetch_add(1, SeqCst);
+        self.task(Need::Nothing, AT_ONCE, move |this, _, _| {
+            let (crew, sizes) = (&this.stages.crew, this.stages.settings.lock().sizes);
+            let part_nanos = crew.morsel_nanos().map_or(u64::MAX, |nanos| nanos.saturating_mul(*MORSELS_PER_PART));
+            let batches = std::mem::take(&mut drained.batches);
+            let parts = sizes.apply(|| drained.readers.divide(&batches, part_nanos, drained.lanes.len()));
+            // A drawn schedule must not depend on what is measured.
+            let (timed_for, drained) = (crew.has_pool().then(|| drained.readers.clone()), Arc::new(drained));
+            let task = |(part, lane): (ReadersPart, &usize)| {
+                let (nanos, claims) = (part.nanos, Some(drained.claims.clone()));
+                let calls = vec![Call { vertex: drained.kernel, duty: Duty::ReadPooled(part, timed_for.clone()) }];
+                this.calling(*lane, Morsel { calls, claims, nanos, kernels: Vec::new() }, false, Some(drained.clone()))
+            };
+            Ok(this.after_morsel(parts.into_iter().zip(&drained.lanes).map(task).collect()))
+        })
     }
 
     fn closing(self: &Arc<Self>, index: usize, is_alone: bool) -> Task {

@@ -31,6 +31,7 @@ mod values;
 mod vector;
 
 pub(crate) use addends::{Addends, Summand};
+pub use cells::families;
 pub use counted::Counted;
 pub use distinct::Distinct;
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
