@@ -60,7 +60,7 @@ impl Dataflow {
     /// An engine by itself. With one thread, that is the caller's. `memory_budget` is in bytes, over all threads.
     pub fn new(threads: usize, memory_budget: u64) -> Self {
         if threads == 1 {
-            return Self::of(Crew::without_threads(1), 1, memory_budget);
+            return Self::of(Crew::without_threads(1), (1, 1), memory_budget);
         }
         Self::on(&Pool::new(threads, usize::MAX), TeamId::default(), memory_budget)
     }
@@ -69,16 +69,18 @@ impl Dataflow {
     pub fn on(pool: &Pool, team: TeamId, memory_budget: u64) -> Self {
         let threads = pool.threads();
         let lanes = threads.min(FULL_LANES + threads.saturating_sub(FULL_LANES) / 2);
-        Self::of(Crew::new(pool, lanes, team.is_fork()), lanes, memory_budget).in_team(team)
+        let lanes = freshet_operators::knob("W_LANES", lanes);
+        let owning = freshet_operators::knob("W_OWN", lanes);
+        Self::of(Crew::new(pool, lanes, team.is_fork()), (lanes, owning), memory_budget).in_team(team)
     }
 
     /// For tests: one thread runs the tasks of so many lanes, in an order that it draws from the seed.
     pub fn with_drawn_schedule(seed: u64, lanes: usize, memory_budget: u64) -> Self {
-        Self::of(Crew::drawn(seed, lanes), lanes, memory_budget)
+        Self::of(Crew::drawn(seed, lanes), (lanes, lanes - usize::from(lanes > 1 && seed.is_multiple_of(2))), memory_budget)
     }
 
-    fn of(crew: Crew, lanes: usize, memory_budget: u64) -> Self {
-        let lanes = Lanes::new((0..lanes).map(|_| Lane::new(memory_budget / lanes as u64)).collect());
+    fn of(crew: Crew, (lanes, owning): (usize, usize), memory_budget: u64) -> Self {
+        let lanes = Lanes::new((0..lanes).map(|_| Lane::new(memory_budget / owning as u64)).collect(), owning);
         lanes.iter().for_each(|mut lane| lane.is_shared = crew.divides_lanes());
         Self {
             disk: None,
@@ -125,9 +127,9 @@ impl Dataflow {
     /// Without this, all state stays in memory. Call it before anything is loaded.
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
         self.disk = Some((Arc::clone(&reader), false));
-        let share = budget / self.stages.lanes.len() as u64;
+        let share = budget / self.stages.lanes.owning as u64;
         self.lane_state_bytes = share;
-        let history_bytes = (budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) / self.stages.lanes.len() as u64;
+        let history_bytes = (budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) / self.stages.lanes.owning as u64;
         for mut lane in self.stages.lanes.iter() {
             lane.spill_beyond(share, history_bytes, Arc::clone(&reader));
         }
@@ -294,7 +296,7 @@ impl Engine for Dataflow {
             limits.note_delayed(open);
         }
         self.stages.restart(&layout);
-        let (lanes, keep) = (self.stages.lanes.len(), keep.to_vec());
+        let (lanes, keep) = (self.stages.lanes.owning, keep.to_vec());
         self.each(move |index, lane| lane.restart(layout.clone(), (index, lanes), &keep));
     }
 
@@ -317,7 +319,7 @@ impl Engine for Dataflow {
     }
 
     fn restore(&mut self, epoch: Epoch, kept: KeptId, loads: &[Load]) -> Result<(), Halt> {
-        let (lanes, loads) = (self.stages.lanes.len(), loads.to_vec());
+        let (lanes, loads) = (self.stages.lanes.owning, loads.to_vec());
         let outcomes = self.each(move |index, lane| {
             let mut own = loads.iter().filter(|load| is_for_lane(load, index, lanes));
             reading(|| own.try_for_each(|load| lane.restore(epoch, kept, load)))?
@@ -365,7 +367,7 @@ impl Engine for Dataflow {
 
     fn adopt(&mut self, checkpoint: Step, changes: &[RunChange]) {
         if !changes.is_empty() {
-            let (lanes, changes) = (self.stages.lanes.len(), changes.to_vec());
+            let (lanes, changes) = (self.stages.lanes.owning, changes.to_vec());
             self.each(move |index, lane| {
                 lane.adopt(checkpoint, changes.iter().filter(|it| lane_of(it.vnode, lanes) == index))
             });
@@ -381,7 +383,7 @@ impl Engine for Dataflow {
     }
 
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
-        let (lanes, loads) = (self.stages.lanes.len(), loads.to_vec());
+        let (lanes, loads) = (self.stages.lanes.owning, loads.to_vec());
         let threads = loading::threads_for_each(lanes);
         let outcomes = self.each(move |index, lane| {
             lane.load(&Vec::from_iter(loads.iter().filter(|load| is_for_lane(load, index, lanes))), threads)
@@ -424,7 +426,7 @@ impl Engine for Dataflow {
     }
 
     fn size(&self, vnode: Vnode) -> u64 {
-        self.stages.lanes.lock(lane_of(vnode, self.stages.lanes.len())).size(vnode)
+        self.stages.lanes.lock(lane_of(vnode, self.stages.lanes.owning)).size(vnode)
     }
 
     fn dropped_bytes(&self) -> u64 {

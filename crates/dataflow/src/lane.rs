@@ -76,7 +76,7 @@ pub struct Lane {
     pub needed: NeededState,
     /// For each rank, the first of its vnodes that would be this lane's.
     first_vnodes: Arc<[Option<Vnode>]>,
-    /// How many its worker has.
+    /// How many of its worker's have vnodes.
     lanes: usize,
     flights: BTreeMap<Epoch, Flight>,
     /// For each stage, the mean size of the last payloads.
@@ -124,14 +124,14 @@ impl Lane {
         Self { budget, ..Self::default() }
     }
 
-    /// It is the one with this `index` among so many `lanes`.
+    /// It is the one with this `index`, and is [spare](Lanes::owning) unless that is among so many `lanes`.
     pub fn restart(&mut self, layout: Layout, (index, lanes): (usize, usize), keep: &[Vnode]) {
         let is_share = |vnode| lane_of(vnode, lanes) == index;
         self.lanes = lanes;
         let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && is_share(vnode);
         let owned: Arc<[bool]> = Vnode::all().map(owns).chain([true]).collect();
         let mut first_vnodes = vec![None; layout.members.max(layout.me.index() + 1)];
-        for vnode in Vnode::all().filter(|vnode| is_share(*vnode)) {
+        for vnode in Vnode::all().filter(|vnode| lane_of(*vnode, lanes) == index % lanes) {
             first_vnodes[layout.owners[vnode.index()].index()].get_or_insert(vnode);
         }
         self.first_vnodes = first_vnodes.into();

@@ -17,6 +17,8 @@ const LOCKED_WAIT_MAX: Duration = Duration::from_millis(200);
 pub struct Lanes {
     /// One is empty only while [`AllLanes`] has it, which keeps it locked.
     cells: Vec<Mutex<Option<Lane>>>,
+    /// So many of the first have vnodes. The others are *spare*, and only [read the kernels' rows](crate::stages).
+    pub owning: usize,
     /// For each vnode, the number of its lane.
     pub of_vnodes: Owners,
 }
@@ -28,9 +30,9 @@ pub struct AllLanes<'a> {
 }
 
 impl Lanes {
-    pub fn new(lanes: Vec<Lane>) -> Self {
-        let of_vnodes = Vnode::all().map(|vnode| Rank(lane_of(vnode, lanes.len()) as u16)).collect();
-        Self { cells: lanes.into_iter().map(|lane| Some(lane).into()).collect(), of_vnodes }
+    pub fn new(lanes: Vec<Lane>, owning: usize) -> Self {
+        let of_vnodes = Vnode::all().map(|vnode| Rank(lane_of(vnode, owning) as u16)).collect();
+        Self { cells: lanes.into_iter().map(|lane| Some(lane).into()).collect(), owning, of_vnodes }
     }
 
     pub fn len(&self) -> usize {
@@ -105,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_task_can_lock_its_lane_while_an_answer_waits_for_another() {
-        let lanes = Lanes::new(vec![Lane::default(), Lane::default()]);
+        let lanes = Lanes::new(vec![Lane::default(), Lane::default()], 2);
         std::thread::scope(|scope| {
             let waiting_for_turn = lanes.lock(1);
             scope.spawn(|| assert_eq!(lanes.lock_all().len(), 2));

@@ -31,6 +31,7 @@ mod unnest;
 mod watermark;
 mod window;
 
+pub use records::knob;
 pub use aggregate::PartialRecords;
 pub use aggregate::{Partials, families};
 pub use deadlines::Deadlines;

@@ -106,7 +106,11 @@ impl Payloads {
 /// An operator keeps its keys on consecutive vnodes, or on those at a stride that is a power of two. The factor was searched
 /// for to spread both kinds evenly.
 pub fn lane_of(vnode: Vnode, lanes: usize) -> usize {
+    static BLOCK: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("W_BLOCK", 1));
+    if *BLOCK > 1 { return (vnode.index() / *BLOCK * 2531 % 4096) * lanes / 4096; }
     vnode.index() * 767 % VNODES * lanes / VNODES
+}
+pub fn knob(name: &str, usual: usize) -> usize { std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
 
 /// Divides payloads into so many, by the owners of their records' vnodes. Each gets the records for [`Vnode::SHARED`].
@@ -204,9 +208,10 @@ impl<'a> Outbox<'a> {
     }
 
     /// Where to send records that should stay on this thread. It is the same throughout a generation, and is some other
-    /// thread's vnode only if this one owns none.
+    /// thread's vnode only if this one owns none. Even then it is mostly this worker's.
     pub fn local_vnode(&self) -> Vnode {
-        self.local.unwrap_or_default()
+        let Neighbours { me, vnodes, .. } = self.neighbours;
+ self.local.or_else(|| *vnodes.get(me.index())?).unwrap_or_default()
     }
 
     /// Whether records for [`Outbox::local_vnode`] come back to this very operator.

@@ -153,7 +153,8 @@ impl Stages {
             inputs.map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() });
         let readings = Vec::from_iter(readings);
         self.make_room(readings.iter().map(Reading::size).sum());
-        let hands = dealing::deal_slices(readings, self.lanes.len(), work.epoch);
+        let mut hands = dealing::deal_slices(readings, self.lanes.owning, work.epoch);
+        hands.resize_with(self.lanes.len(), Vec::new);
         self.crew.add(RunningStage::new(self, work.epoch, 0, end).begin(work, step, hands, is_ordinary));
     }
 

@@ -29,6 +29,8 @@ pub struct Pools {
     pools: BTreeMap<usize, Pool>,
     /// For each lane that has opened the stage, whether it may send more than it has to.
     has_fuel: Vec<Option<bool>>,
+    /// As [`crate::lanes::Lanes::owning`].
+    owning: usize,
 }
 
 struct Pool {
@@ -73,8 +75,8 @@ pub fn weight(batch: &Batch) -> u64 {
 }
 
 impl Pools {
-    pub fn new(lanes: usize) -> Self {
-        Self { pools: BTreeMap::new(), has_fuel: vec![None; lanes] }
+    pub fn new(lanes: usize, owning: usize) -> Self {
+        Self { pools: BTreeMap::new(), has_fuel: vec![None; lanes], owning }
     }
 
     /// A lane has opened the stage, and has these morsels.
@@ -97,7 +99,7 @@ impl Pools {
 
     /// Takes a batch of this [`weight`] unless the pool is full. `fuel_bytes` are those of one lane and stage.
     pub fn offer(&mut self, (lane, kernel): (usize, usize), batch: &Batch, bytes: u64, fuel_bytes: u64) -> Offered {
-        let lanes = self.has_fuel.len();
+        let (lanes, owning) = (self.has_fuel.len(), self.owning);
         let pool = self.pools.get_mut(&kernel).filter(|pool| pool.readers.readers() >= READERS_MIN.get());
         let Some(pool) = pool else { return Offered::default() };
         let bytes_max = lanes as u64 * (LANE_BYTES_MAX.get() as u64).min(fuel_bytes / 2);
@@ -109,7 +111,7 @@ impl Pools {
         let is_free = |lane: &usize| self.has_fuel[*lane] == Some(true) && !pool.calling.contains(lane);
         let free = Vec::from_iter((0..lanes).filter(is_free));
         let is_due = 2 * pool.bytes > bytes_max && 2 * free.len() >= lanes;
-        Offered { is_taken, drained: is_due.then(|| pool.drain(kernel, free)) }
+        Offered { is_taken, drained: is_due.then(|| pool.drain(kernel, free, owning)) }
     }
 
     /// A lane's morsel has ended, which had the calls of these kernels.
@@ -124,7 +126,7 @@ impl Pools {
     pub fn drain_complete(&mut self) -> Vec<Drained> {
         let (lanes, are_open) = (self.has_fuel.len(), self.has_fuel.iter().all(Option::is_some));
         let complete = self.pools.iter_mut().filter(|(_, it)| are_open && it.calling.is_empty() && it.bytes > 0);
-        complete.map(|(kernel, pool)| pool.drain(*kernel, (0..lanes).collect())).collect()
+        complete.map(|(kernel, pool)| pool.drain(*kernel, (0..lanes).collect(), self.owning)).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -139,10 +141,11 @@ pub struct Offered {
 }
 
 impl Pool {
-    fn drain(&mut self, kernel: usize, mut lanes: Vec<usize>) -> Drained {
+    fn drain(&mut self, kernel: usize, mut lanes: Vec<usize>, owning: usize) -> Drained {
         // The same readers mostly run on the same lane in each epoch, where they remember their dictionaries.
         let first = (kernel + self.drainings * lanes.len().div_ceil(2)) % lanes.len();
         lanes.rotate_left(first);
+        lanes.sort_by_key(|lane| *lane < owning);
         self.drainings += 1;
         self.batches.sort_by_key(|(lane, _)| *lane);
         let (batches, bytes) =

@@ -57,7 +57,7 @@ impl RunningStage {
     pub fn new(stages: &Arc<Stages>, epoch: Epoch, stage: usize, end: End) -> Arc<Self> {
         let closed = Mutex::new((0..stages.lanes.len()).map(|_| None).collect());
         let (morsels, closes_alone) = (stages.lanes.len().into(), vec![false; stages.lanes.len()].into());
-        let pools = Pools::new(stages.lanes.len()).into();
+        let pools = Pools::new(stages.lanes.len(), stages.lanes.owning).into();
         let (stages, end) = (Arc::clone(stages), Some(end).into());
         Self { stages, epoch, stage, tasks: 0.into(), morsels, pools, closes_alone, closed, panic: None.into(), end }
             .into()
