@@ -248,6 +248,8 @@ pub enum Order {
     Run(Box<Work>),
     /// As `Run`, for an epoch whose input is divided, or that the checkpoint lies within.
     RunInParts(Vec<Part>),
+    /// This epoch is on its way into the log, and your share of it is likely to have exactly these slices.
+    ReadAhead(Epoch, Vec<Extent>),
     /// Write your part of a checkpoint.
     Save(SaveOrder),
     /// Write your part of a checkpoint at this epoch, which all have relayed, in place of any other. That needs no engine.
