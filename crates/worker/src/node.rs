@@ -70,7 +70,7 @@ pub(crate) struct Worker {
     /// As in the last [`freshet_protocol::control::Order::Enroll`].
     pub replica_opened: Option<u64>,
     pub member: Option<Member>,
-    pub early: VecDeque<Envelope>,
+    pub early: VecDeque<(Peer, Envelope)>,
     pub holdings: Holdings,
     pub copies: Copies,
     pub shelf: Shelf,
@@ -313,15 +313,15 @@ impl Worker {
 
     fn receive(&mut self, event: Event) {
         match (event, &mut self.member) {
-            (Event::Message(_, Message::Exchange(envelope)), Some(_)) if envelope.generation == self.generation => {
-                self.take_envelope(envelope);
+            (Event::Message(way, Message::Exchange(envelope)), Some(_)) if envelope.generation == self.generation => {
+                self.take_envelope(way, envelope);
             }
-            (Event::Message(_, Message::Exchange(envelope)), _) if envelope.generation > self.generation => {
+            (Event::Message(way, Message::Exchange(envelope)), _) if envelope.generation > self.generation => {
                 // A frame that is dropped here leaves a gap in the numbers, which ends its generation.
                 if self.early.len() == EARLY_MESSAGES_MAX {
                     self.early.pop_front();
                 }
-                self.early.push_back(envelope);
+                self.early.push_back((way, envelope));
             }
             (Event::Message(peer, Message::Knock(incarnation)), member) if incarnation == self.identity.incarnation => {
                 self.network.send(&peer, Message::Knock(incarnation));

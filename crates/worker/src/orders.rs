@@ -128,8 +128,8 @@ impl Worker {
         self.chores = [Chore::Restart(layout, keep)].into();
         self.copies.restart(&self.holdings, was_member);
         let member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
-        self.early.retain(|envelope| envelope.generation >= generation);
-        let (due, later) = self.early.drain(..).partition(|envelope| envelope.generation == generation);
+        self.early.retain(|(_, envelope)| envelope.generation >= generation);
+        let (due, later) = self.early.drain(..).partition(|(_, envelope)| envelope.generation == generation);
         self.early = later;
         (self.generation, self.arrangement) = (generation, Default::default());
         let loader = self
@@ -139,7 +139,7 @@ impl Worker {
             .map(|loader| loader.redirect(self.shelf.clone(), &member.assignment.checkpoint, &self.holdings));
         self.replace_member(Some(member));
         self.loader = loader;
-        due.into_iter().for_each(|envelope| self.take_envelope(envelope));
+        due.into_iter().for_each(|(way, envelope)| self.take_envelope(way, envelope));
     }
 
     fn rest(&mut self) {

@@ -260,7 +260,7 @@ impl Worker {
     }
 
     /// Takes a message of the present generation.
-    pub(crate) fn take_envelope(&mut self, envelope: Envelope) {
+    pub(crate) fn take_envelope(&mut self, way: Peer, envelope: Envelope) {
         let Some(member) = &mut self.member else { return };
         match envelope.body {
             Body::Deltas(deltas) => {
@@ -276,7 +276,7 @@ impl Worker {
                 let deltas = self.holdings.tails.deltas(&vnodes, checkpoint.step, member.assignment.start());
                 self.send_deltas(envelope.from, &address, deltas);
             }
-            _ => member.receive(envelope),
+            _ => member.receive(way, envelope),
         }
     }
 
