@@ -34,6 +34,12 @@ impl Default for Budget {
 }
 
 impl Budget {
+    /// For a worker with so many bytes of memory. A large one has large stages, and so needs more for its advances.
+    pub fn of_worker(memory_budget: u64) -> Self {
+        let least = Self::default();
+        Self { lendable: least.lendable.max(memory_budget / 64), ..least }
+    }
+
     /// The reserve of each channel of a stage and hop. All possible stages need one, but few dataflows have more than 16.
     /// So the first 16 stages share two thirds of a link's part, the next 16 a quarter, and the others the rest. Where there
     /// are shortcuts, they have half of the budget.

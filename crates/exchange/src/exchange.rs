@@ -53,7 +53,7 @@ impl OpenEpochs {
 }
 
 impl Exchange {
-    /// The exchange of the member with rank `me`. All members must have the same route and budget.
+    /// The exchange of the member with rank `me`. All members must have the same route and [`Budget::reserved`].
     pub fn new(me: Rank, route: Route, budget: Budget) -> Self {
         assert!(me.index() < route.members(), "rank {me} is not on {route:?}");
         let sorted = |links: BTreeSet<Link>| links.into_iter().collect();

@@ -96,7 +96,7 @@ impl Config {
             replica: Replica::default(),
             threads,
             memory_budget,
-            exchange: Default::default(),
+            exchange: freshet_exchange::Budget::of_worker(memory_budget),
             chain_links_max: 128,
             load_bytes_per_thread: 1024 * 1024,
             packed_bytes_per_thread: 48 << 20,
