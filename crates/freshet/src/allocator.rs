@@ -111,8 +111,6 @@ pub fn swap_beyond(budget: u64, cache: Arc<DiskCache>, on_loss: fn()) -> std::io
         return Ok(());
     };
     cache.report_stalls_of(Swap::stalled_for);
-    // It sends the heartbeats.
-    swap.favor_this_thread();
     // The next thread must go on whatever becomes of the swap file, so it does not log.
     let tend = move || loop {
         match swap.tend(cache.room()) {

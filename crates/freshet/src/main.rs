@@ -132,9 +132,10 @@ fn with_environment(command: clap::Command) -> clap::Command {
 fn main() -> ExitCode {
     let cli =
         Cli::from_arg_matches(&with_environment(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit());
-    let threads = match cli.command {
-        // Each of these nodes runs as one future, so more threads would only add hand-offs between it and its sockets.
-        Command::Coordinator(_) | Command::Worker(_) => Some(1),
+    let threads = match &cli.command {
+        // It runs as one future, so more threads would only add hand-offs between it and its sockets.
+        Command::Coordinator(_) => Some(1),
+        Command::Worker(flags) => Some(flags.network_threads()),
         // A gateway's async threads only move bytes. Decoding, queries and subscribers have threads of their own.
         Command::Gateway(_) => Some(4),
         _ => None,

@@ -44,6 +44,8 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
     if let Some(threads) = threads {
         runtime.worker_threads(threads);
     }
+    // A worker's heartbeats go out on any of the threads that run tasks, and only those come here.
+    runtime.on_thread_unpark(freshet_allocator::Swap::favor_this_thread);
     let runtime = BackgroundRuntime::build(runtime.enable_all())?;
     let outcome = runtime.block_on(async {
         // A write beyond a limit on the size of files, such as `ulimit -f`, then fails and does not kill the process.

@@ -3,7 +3,6 @@
 use std::future::pending;
 use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
-use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +57,25 @@ pub struct Flags {
     view_cpu_limit: Duration,
 }
 
+impl Flags {
+    fn threads(&self) -> u16 {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(u16::MAX.into()) as u16);
+        self.threads.map_or(cores, NonZeroU16::get)
+    }
+
+    fn memory(&self) -> u64 {
+        self.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64())
+    }
+
+    /// The threads that serve its connections. The others wait while a stage's records are encrypted and sent, so a large worker does
+    /// that for several peers at once (journal 5420).
+    pub fn network_threads(&self) -> usize {
+        const NETWORK_THREADS_MAX: u64 = 4;
+        const NETWORK_THREAD_BYTES: u64 = 256 << 20;
+        u64::from(self.threads() / 2).min(self.memory() / NETWORK_THREAD_BYTES).clamp(1, NETWORK_THREADS_MAX) as usize
+    }
+}
+
 fn pool_name(name: &str) -> Result<Name, &'static str> {
     if freshet_plan::is_pool_name(name) {
         Ok(name.into())
@@ -67,14 +85,12 @@ fn pool_name(name: &str) -> Result<Name, &'static str> {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
-    let mut stop = pin!(stop_requested()?);
+    let mut stop = Box::pin(stop_requested()?);
     let (store, listener, address) = tokio::select! {
         () = &mut stop => return Ok(()),
         joined = flags.node.join() => joined?,
     };
-    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(u16::MAX.into()) as u16);
-    let threads = flags.threads.map_or(cores, NonZeroU16::get);
-    let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
+    let (threads, memory) = (flags.threads(), flags.memory());
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
     let cache = tokio::select! {
         () = &mut stop => return Ok(()),
@@ -90,7 +106,8 @@ pub async fn run(flags: Flags) -> Result<()> {
     let speedometer = Speedometer::start(Arc::new(pool.clone()))?;
     let fuel = Fuel::of_thread(memory, started_threads);
     let (process, closed) = (Process::default(), ClosedEngines::default());
-    let seat = |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
+    let (serving, watched, first_team) = (process.clone(), closed.clone(), Replica::first(&flags.pool));
+    let seat = move |replica: &Replica, address: Address, cache: Arc<DiskCache>| {
         let mut engine = Dataflow::on(&pool, replica.team.clone(), memory)
             .supervised(flags.view_cpu_limit, overdraft)
             .swapping_if(freshet_allocator::Swap::is_in_use);
@@ -106,9 +123,9 @@ pub async fn run(flags: Flags) -> Result<()> {
         std::io::Result::Ok((config, compute))
     };
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
-    let (config, compute) = seat(&Replica::first(&flags.pool), address.clone(), cache.clone())?;
+    let (config, compute) = seat(&first_team, address.clone(), cache.clone())?;
     let first = freshet_worker::run(config, store.clone(), listener.endpoint(""), compute, stop);
-    let open = |replica: &Replica| {
+    let open = move |replica: &Replica| {
         let path = replica.to_string();
         let opened = cache.sibling().and_then(|cache| {
             let open = || seat(replica, endpoint_address(&address, &path), cache);
@@ -126,11 +143,12 @@ pub async fn run(flags: Flags) -> Result<()> {
         };
         run.instrument(tracing::info_span!("seat", team = %replica))
     };
+    // As a task, the seats run on whichever thread has just read a message for them.
     let exit = tokio::select! {
-        exit = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(process.serve(first, open))) => {
-            exit.unwrap_or_else(exit_after_panic)
+        exit = tokio::spawn(async move { serving.serve(first, open).await }) => {
+            exit.unwrap_or_else(|error| exit_after_panic(error.into_panic()))
         }
-        () = closed.until_one_is_lost() => Exit::EngineLost,
+        () = watched.until_one_is_lost() => Exit::EngineLost,
     };
     match exit {
         Exit::Left => {

@@ -306,7 +306,7 @@ impl Swap {
 
     /// Has the calling thread lose as little time as may be, if it mostly copies buffers. It gets a whole block whenever it
     /// misses a page, and other threads make the room for that.
-    pub fn favor_this_thread(&self) {
+    pub fn favor_this_thread() {
         pager::IS_FAVORED.set(true);
     }
 
