@@ -69,6 +69,8 @@ impl Tcp {
         let task = tokio::spawn(async move {
             let carry = async {
                 let stream = timeout(CONNECT_TIMEOUT, stream).await??;
+                let socket = stream.get_ref().0.get_ref();
+                let is_far = socket.peer_addr()?.ip() != socket.local_addr()?.ip();
                 let (reader, writer) = tokio::io::split(stream);
                 let mut reader = wire::Reader::new(reader);
                 let read = async {
@@ -78,7 +80,7 @@ impl Tcp {
                     }
                 };
                 tokio::select! {
-                    outcome = wire::write_all(writer, &mut outgoing) => outcome,
+                    outcome = wire::write_all(writer, is_far, &mut outgoing) => outcome,
                     outcome = read => outcome,
                 }
             };
