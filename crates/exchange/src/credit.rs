@@ -3,14 +3,16 @@
 //! A *channel* is one stage's traffic on one link. Its counters are cumulative payload bytes.
 //! - Each channel has a *reserve*: its limit is always at least that far ahead of the bytes that were released. No
 //!   other channel can use that reserve, so no channel ever waits for another.
-//! - Credit beyond the reserve is a *loan*. Loans are made only for bytes that a sender says it has waiting, so they
-//!   are used at once and never need to be recalled. Together they stay within [`Budget::lendable`].
+//! - Credit beyond the reserve is a *loan*, which is never recalled. Together they stay within [`Budget::lendable`].
+//! - A sender that has to ask for a loan makes its stage wait for a round trip. So a channel gets an *advance* for as much
+//!   as its last epochs brought. Advances may lie unused, so they take only half of what can be lent. The rest is for bytes that
+//!   a sender says it has waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::{Rank, Stage};
 
-use crate::frame::Grant;
+use crate::frame::{Grant, Rest};
 use crate::route::{Link, Route};
 
 /// The most bytes that a worker buffers, either to relay them or for epochs that it is not ready to compute. When the
@@ -25,7 +27,7 @@ pub struct Budget {
 }
 
 impl Default for Budget {
-    /// An ordinary stage fits in the reserves, which give a channel 900 kB among 4 workers, and 50 kB among 300.
+    /// The reserves give a channel 900 kB among 4 workers, 140 kB among 21, and 50 kB among 300.
     fn default() -> Self {
         Self { reserved: 64 * 1024 * 1024, lendable: 64 * 1024 * 1024 }
     }
@@ -80,6 +82,10 @@ struct Account {
     limit: u64,
     /// The limit that the sender was last told.
     granted: u64,
+    /// What had been received at the last barrier.
+    closed: u64,
+    /// The loan that it should have before its next epoch's bytes come.
+    advance: u64,
 }
 
 impl Account {
@@ -90,6 +96,13 @@ impl Account {
 
     fn loan(&self) -> u64 {
         self.limit - self.floor()
+    }
+
+    /// Sets the advance so that an epoch half as large again as this one leaves half of the reserve, and so is not [urgent](Account::is_urgent).
+    fn close_epoch(&mut self) {
+        let bytes = self.received - std::mem::replace(&mut self.closed, self.received);
+        self.advance =
+            (bytes + bytes / 2).saturating_sub(self.reserve / 2).max(self.advance - self.advance.div_ceil(8));
     }
 
     /// Whether a grant is worth a frame of its own: it ends the sender's wait, or it is large and will soon be needed.
@@ -107,7 +120,7 @@ pub(crate) struct Ledger {
     accounts: BTreeMap<Channel, Account>,
     lent: u64,
     held: u64,
-    /// The channels that have a loan or want one.
+    /// The channels that have a loan beyond their advance, or want one.
     borrowers: BTreeSet<Channel>,
     /// Whether a borrower's account has changed since the last [`Ledger::lend`].
     should_lend: bool,
@@ -134,11 +147,15 @@ impl Ledger {
         self.accounts.get(&channel).map_or_else(reserve, |account| account.granted - account.received)
     }
 
-    pub fn receive(&mut self, channel: Channel, bytes: u64, backlog: u64) {
+    pub fn receive(&mut self, channel: Channel, bytes: u64, rest: Rest) {
         self.held += bytes;
         self.update(channel, |account| {
             account.received += bytes;
-            account.wanted = account.received.saturating_add(backlog);
+            account.wanted = account.received;
+            match rest {
+                Rest::Barrier => account.close_epoch(),
+                Rest::Backlog(backlog) => account.wanted = account.received.saturating_add(backlog),
+            }
         });
     }
 
@@ -201,11 +218,12 @@ impl Ledger {
         });
         self.lent -= account.loan();
         change(account);
-        account.limit = account.limit.max(account.floor());
+        let advance = account.advance.min((self.budget.lendable / 2).saturating_sub(self.lent));
+        account.limit = account.limit.max(account.floor().saturating_add(advance));
         self.lent += account.loan();
         assert!(self.lent <= self.budget.lendable, "credit ledger overdrawn by {channel:?}: {account:?}");
 
-        if account.loan() > 0 || account.wanted > account.limit {
+        if account.loan() > account.advance || account.wanted > account.limit {
             self.borrowers.insert(channel);
             self.should_lend = true;
         } else {

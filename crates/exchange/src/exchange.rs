@@ -248,20 +248,17 @@ impl Exchange {
     }
 
     fn unload(&mut self, channel: Channel, Cargo { epoch, stage, hop, labels, rest }: Cargo, mut body: Bytes) {
+        self.ledger.receive(channel, body.len() as u64, rest);
         match rest {
             Rest::Barrier => {
                 self.unfinished.remove(&channel);
-                self.ledger.receive(channel, body.len() as u64, 0);
                 if hop == self.route.hops() {
                     self.shuffle(epoch, stage).came_by_shortcut.insert(channel.peer);
                 } else if self.shuffle(epoch, stage).close(channel.link()) {
                     self.stir(stage, hop + 1);
                 }
             }
-            Rest::Backlog(backlog) => {
-                self.unfinished.insert(channel, epoch);
-                self.ledger.receive(channel, body.len() as u64, backlog);
-            }
+            Rest::Backlog(_) => _ = self.unfinished.insert(channel, epoch),
         }
         let is_due = self.stages.get(&stage).and_then(OpenEpochs::due) == Some(epoch);
         if is_due && rest != Rest::Barrier && hop + 1 >= self.route.hops() {

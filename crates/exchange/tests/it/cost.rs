@@ -2,7 +2,7 @@
 
 use freshet_exchange::Budget;
 use freshet_exchange::Routing::{self, Direct, Hubs};
-use freshet_protocol::Rank;
+use freshet_protocol::{Epoch, Rank, Stage};
 
 use crate::cluster::{Cluster, epochs, route};
 
@@ -68,6 +68,20 @@ fn a_burst_costs_one_round_trip() {
     let budget = Budget { reserved: 1000, lendable: 0 };
     let mut cluster = Cluster::new(route(4, Direct), budget, epochs(1, 1), Box::new(|_, _, _, _| 100_000));
     assert_eq!(cluster.run_in_step(1), 3);
+}
+
+#[test]
+fn a_stage_that_is_always_large_costs_a_round_trip_only_once() {
+    let (budget, members, count) = (Budget { reserved: 640_000, lendable: 640_000 }, 21, 20);
+    // The second stage's payloads are two to three times their reserve.
+    let sizes = Box::new(|epoch: Epoch, stage: Stage, from, to| match stage {
+        Stage(2) => 2800 + (epoch.0 as usize * 7 + from * 3 + to) % 5 * 300,
+        _ => 100,
+    });
+    let mut cluster = Cluster::new(route(members, Direct), budget, epochs(count, 3), sizes);
+    let (waves, links) = (cluster.run_in_step(1) as u64, (members * (members - 1)) as u64);
+    assert_eq!(waves, 3 * count + 2);
+    assert!(cluster.frames <= (3 * count + 3) * links, "{} frames", cluster.frames);
 }
 
 #[test]
