@@ -239,6 +239,8 @@ pub enum Order {
     Run(Box<Work>),
     /// As `Run`, for an epoch whose input is divided, or that the checkpoint lies within.
     RunInParts(Vec<Part>),
+    /// This epoch is on its way into the log, and your share of it is likely to have exactly these slices.
+    ReadAhead(Epoch, Vec<Extent>),
     /// Write your part of a checkpoint.
     Save(SaveOrder),
     /// The log has named this part of yours in a checkpoint.

@@ -15,6 +15,7 @@ mod compute;
 mod copies;
 mod courier;
 mod crowding;
+mod early_read;
 mod holdings;
 mod housekeeping;
 mod jobs;

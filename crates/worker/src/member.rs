@@ -15,15 +15,16 @@ use freshet_protocol::runs::RunError;
 use freshet_protocol::step::Step;
 use freshet_protocol::stop::{Evidence, Suspect};
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, Epoch};
+use freshet_protocol::{CatalogRef, Epoch, Extent};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
-use futures::future::{AbortHandle, BoxFuture, try_join_all, try_join3};
+use futures::future::{AbortHandle, BoxFuture, OptionFuture, try_join_all, try_join3};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use tracing::Instrument;
 
 use crate::checkpoint::{Draft, Keys, Part};
+use crate::early_read::EarlyRead;
 use crate::jobs::Saving;
 use crate::loader::Parcel;
 use crate::peers::Peers;
@@ -40,7 +41,7 @@ pub enum Io {
     /// An epoch that could not be read, with its catalog.
     Untrimmed(Box<Work>, Bytes),
     Uploaded(Result<Part, RunError>),
-    /// An upload was given up for a later checkpoint, or what it had written was deleted.
+    /// An upload was given up for a later checkpoint, what it had written was deleted, or an [`EarlyRead`] has ended.
     Superseded,
     Merged(Result<(), RunError>),
 }
@@ -73,6 +74,7 @@ pub struct Member {
     pub exchange: Exchange,
     pub peers: Peers,
     pub io: FuturesUnordered<BoxFuture<'static, Io>>,
+    early_read: Option<EarlyRead>,
     /// When each read in `io` began, by its epoch.
     reading: BTreeMap<Epoch, Instant>,
     /// When the upload in `io` began, how long it may well take, and how to give it up.
@@ -135,6 +137,7 @@ impl Member {
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),
             io: FuturesUnordered::new(),
+            early_read: None,
             reading: BTreeMap::new(),
             uploading: None,
             keys: Keys::new(Author { generation: assignment.generation, rank: assignment.me }, store),
@@ -194,7 +197,18 @@ impl Member {
         matches!(self.phase, Phase::Loading | Phase::Running)
     }
 
+    /// As [`freshet_protocol::control::Order::ReadAhead`].
+    pub fn read_ahead(&mut self, store: &Store, epoch: Epoch, slices: Vec<Extent>) {
+        self.early_read = None;
+        if self.is_running() && self.pipeline.would_fetch_at_once(epoch) {
+            let (read, progress) = EarlyRead::begin(store.clone(), slices);
+            self.io.push(progress.map(|()| Io::Superseded).boxed());
+            self.early_read = Some(read);
+        }
+    }
+
     pub fn fetch(&mut self, store: &Store, fetch: Fetch, delay: Duration) {
+        let early = self.early_read.take().and_then(|early| early.into_read_of(&fetch.slices));
         self.reading.insert(fetch.epoch, Instant::now() + delay);
         if let Some(name) = fetch.catalog {
             self.catalog = Some(LastCatalog { name, fetched_for: fetch.epoch, bytes: None });
@@ -205,7 +219,13 @@ impl Member {
                 tokio::time::sleep(delay).await;
             }
             let restores = try_join_all(fetch.restores.iter().map(|restore| Parcel::of_kept(&store, restore)));
-            match try_join3(store.read(&fetch.slices), read_catalog(&store, fetch.catalog), restores).await {
+            let slices = async {
+                match OptionFuture::from(early).await.flatten() {
+                    Some(slices) => Ok(slices),
+                    None => store.read(&fetch.slices).await,
+                }
+            };
+            match try_join3(slices, read_catalog(&store, fetch.catalog), restores).await {
                 Ok((slices, catalog, restores)) => Io::Fetched(fetch.epoch, Fetched { slices, catalog, restores }),
                 Err(error) => Io::Unreadable(fetch, error),
             }

@@ -26,6 +26,7 @@ impl Worker {
             (Order::Rest, Some(_)) => self.rest(),
             (Order::Run(work), Some(member)) => member.pipeline.push([Part::whole(*work)]),
             (Order::RunInParts(parts), Some(member)) => member.pipeline.push(parts),
+            (Order::ReadAhead(epoch, slices), Some(member)) => member.read_ahead(&self.store, epoch, slices),
             (Order::Save(save), Some(member)) if member.takes_save(save.step) => {
                 let turn =
                     save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
@@ -56,7 +57,7 @@ impl Worker {
             (Order::Spill(parts), _) => self.spill_ordered = Some((Instant::now(), parts)),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
-            (Order::Rest | Order::Run(_) | Order::RunInParts(_) | Order::Save(_), _) => {}
+            (Order::Rest | Order::Run(_) | Order::RunInParts(_) | Order::ReadAhead(..) | Order::Save(_), _) => {}
         }
     }
 

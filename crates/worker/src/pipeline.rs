@@ -188,6 +188,11 @@ impl Pipeline {
         });
     }
 
+    /// Whether this epoch is the next to come, and its input would then be read without delay.
+    pub fn would_fetch_at_once(&self, epoch: Epoch) -> bool {
+        epoch.0 == self.done.0 + self.open.len() as u64 + 1 && self.open.len() < FETCHED_EPOCHS_MAX
+    }
+
     pub fn next_fetch(&mut self) -> Option<Fetch> {
         let open = self.open.iter_mut().take(FETCHED_EPOCHS_MAX).find(|open| matches!(open.phase, Phase::Unfetched))?;
         open.enter(Phase::Fetching);

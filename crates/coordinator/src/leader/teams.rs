@@ -258,6 +258,7 @@ impl Leader {
                 crew.proposed(&record);
                 records.push(Record::Replica(name.clone(), record));
             }
+            seal.into_iter().for_each(|seal| crew.announce(&self.ledger.replica(&name), seal));
         }
         self.open_and_close_twins(now, new_rules.is_some(), &mut records);
         records

@@ -9,7 +9,7 @@ use freshet_protocol::{Epoch, Peer, Rank, Term};
 use tokio::time::Instant;
 
 use crate::Config;
-use crate::log::{ReplicaLedger, ReplicaRecord};
+use crate::log::{ReplicaLedger, ReplicaRecord, Seal};
 use crate::measure::{self, LoadMeter, VnodeCosts};
 use crate::seal::unsaved::{allowance, pressure};
 use crate::seal::{Activity, Admission, EpochCosts, Headway, Sighting};
@@ -211,15 +211,32 @@ impl Crew {
         ledger.nearest_unskipped(ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + ahead)))
     }
 
+    /// Whether further epochs are for the next generation.
+    fn is_held(&self, ledger: &ReplicaLedger) -> bool {
+        self.changing_members || self.steering.is_handing_over() || ledger.members.workers.is_empty()
+    }
+
+    /// Has the members read an epoch's input while its entry is being written, if they will be sent it right after that.
+    pub fn announce(&mut self, ledger: &ReplicaLedger, seal: &Seal) {
+        let is_next = self.steering.dispatched == ledger.sealed().epoch && !self.is_held(ledger);
+        // The ledger does not yet know how these change the team's share.
+        let is_ordinary = seal.tables.is_none() && !seal.builds.contains_key(&self.id.team) && !self.id.team.is_fork();
+        if !is_next || !is_ordinary || seal.work.inputs.is_empty() {
+            return;
+        }
+        let slices = RunOrders::new(ledger, self.step_fuel).slices_of(&ledger.own_part(&seal.work));
+        for (worker, slices) in ledger.members.workers.iter().zip(slices).filter(|(_, slices)| !slices.is_empty()) {
+            self.steering.roster.order_member(worker, Order::ReadAhead(seal.work.epoch, slices));
+        }
+    }
+
     /// Sends the members the sealed epochs that they have not had, unless those are for the next generation.
     pub fn dispatch(&mut self, ledger: &ReplicaLedger) {
         let upto = self.dispatchable(ledger);
-        let steering = &mut self.steering;
-        let held = self.changing_members || steering.is_handing_over() || ledger.members.workers.is_empty();
-        if held || steering.dispatched >= upto {
+        if self.is_held(ledger) || self.steering.dispatched >= upto {
             return;
         }
-        let orders = RunOrders::new(ledger, self.step_fuel);
+        let (orders, steering) = (RunOrders::new(ledger, self.step_fuel), &mut self.steering);
         for work in ledger.epochs_after(steering.dispatched).take_while(|work| work.epoch <= upto) {
             for (worker, order) in ledger.members.workers.iter().zip(orders.of(&ledger.folded(&work))) {
                 steering.roster.order_member(worker, order);

@@ -206,7 +206,7 @@ impl<'a> ReplicaLedger<'a> {
 
     /// Adds the step of the team's build, and the held input of tables that are being resumed. Leaves out the input of
     /// stopped tables and builds, and of the tables that the team ignores.
-    fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
+    pub fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
         let mut own = match self.ledger.steps.get(&work.epoch).and_then(|steps| steps.get(&self.id.team)) {
             Some(step) => Cow::Owned(Work {
                 build: Some(step.clone()),

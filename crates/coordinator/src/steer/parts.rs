@@ -2,6 +2,7 @@
 //!
 //! The division is a pure function of the log and the configuration, so any leader repeats it.
 
+use freshet_protocol::Extent;
 use freshet_protocol::control::Order;
 use freshet_protocol::step::{Fuel, Part, Step};
 use freshet_protocol::work::Work;
@@ -34,13 +35,23 @@ impl RunOrders {
         }
     }
 
-    /// By rank.
-    pub fn of(&self, work: &Work) -> Vec<Order> {
+    fn is_whole(&self, work: &Work) -> bool {
         let mut left = self.fuel;
         for input in work.all_inputs() {
             left.burn(input.slice.rows.into(), input.slice.bytes.into());
         }
-        if !left.is_empty() && work.epoch != self.checkpoint.epoch {
+        !left.is_empty() && work.epoch != self.checkpoint.epoch
+    }
+
+    /// By rank, the slices that [`RunOrders::of`] has each member read. There are none for an epoch that is divided.
+    pub fn slices_of(&self, work: &Work) -> Vec<Vec<Extent>> {
+        let shares = if self.is_whole(work) { self.shares.split(work) } else { Vec::new() };
+        shares.iter().map(|share| share.all_inputs().map(|input| input.slice.extent).collect()).collect()
+    }
+
+    /// By rank.
+    pub fn of(&self, work: &Work) -> Vec<Order> {
+        if self.is_whole(work) {
             return self.shares.split(work).into_iter().map(|share| Order::Run(share.into())).collect();
         }
         let mut by_rank = Vec::new();
