@@ -134,7 +134,8 @@ fn main() -> ExitCode {
         Cli::from_arg_matches(&with_environment(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit());
     let threads = match cli.command {
         // Each of these nodes runs as one future, so more threads would only add hand-offs between it and its sockets.
-        Command::Coordinator(_) | Command::Worker(_) => Some(1),
+        Command::Coordinator(_) => Some(1),
+        Command::Worker(_) => Some(std::env::var("X_THREADS").map_or(1, |it| it.parse().unwrap())),
         // A gateway's async threads only move bytes. Decoding, queries and subscribers have threads of their own.
         Command::Gateway(_) => Some(4),
         _ => None,

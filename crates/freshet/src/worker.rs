@@ -3,7 +3,6 @@
 use std::future::pending;
 use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
-use std::pin::pin;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,7 +64,7 @@ fn pool_name(name: &str) -> Result<Name, &'static str> {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
-    let mut stop = pin!(stop_requested()?);
+    let mut stop = Box::pin(stop_requested()?);
     let (store, listener, address) = tokio::select! {
         () = &mut stop => return Ok(()),
         joined = flags.node.join() => joined?,
@@ -104,7 +103,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     };
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
     let (config, compute) = seat(&Replica::first(&flags.pool), address.clone(), cache.clone())?;
-    let first = freshet_worker::run(config, store.clone(), listener.endpoint(""), compute, stop);
+    let first = as_task(freshet_worker::run(config, store.clone(), listener.endpoint(""), compute, stop));
     let open = |replica: &Replica| {
         let path = replica.to_string();
         let opened = cache.sibling().and_then(|cache| {
@@ -121,7 +120,7 @@ pub async fn run(flags: Flags) -> Result<()> {
                 }
             }
         };
-        run.instrument(tracing::info_span!("seat", team = %replica))
+        as_task(run.instrument(tracing::info_span!("seat", team = %replica)))
     };
     let exit = tokio::select! {
         exit = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(process.serve(first, open))) => {
@@ -136,6 +135,13 @@ pub async fn run(flags: Flags) -> Result<()> {
         }
         Exit::EngineLost => Err(afresh().exec()).context("the worker could not start itself afresh"),
     }
+}
+
+/// Lets any of the runtime's threads run a seat, such as the one that has just read a message for it.
+async fn as_task(seat: impl Future<Output = Exit> + Send + 'static) -> Exit {
+    let (task, exit) = futures::FutureExt::remote_handle(seat);
+    tokio::spawn(task);
+    exit.await
 }
 
 /// An operator that has aborted keeps its memory, and may leave none for a thread to read the store. Tokio then panics,

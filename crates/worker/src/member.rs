@@ -15,7 +15,7 @@ use freshet_protocol::runs::RunError;
 use freshet_protocol::step::Step;
 use freshet_protocol::stop::{Evidence, Suspect};
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, Epoch, Extent};
+use freshet_protocol::{CatalogRef, Epoch, Extent, Peer};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
 use futures::future::{AbortHandle, BoxFuture, OptionFuture, try_join_all, try_join3};
@@ -200,7 +200,7 @@ impl Member {
     /// As [`freshet_protocol::control::Order::ReadAhead`].
     pub fn read_ahead(&mut self, store: &Store, epoch: Epoch, slices: Vec<Extent>) {
         self.early_read = None;
-        if self.is_running() && self.pipeline.would_fetch_at_once(epoch) {
+        if std::env::var_os("X_LATE_READ").is_none() && self.is_running() && self.pipeline.would_fetch_at_once(epoch) {
             let (read, progress) = EarlyRead::begin(store.clone(), slices);
             self.io.push(progress.map(|()| Io::Superseded).boxed());
             self.early_read = Some(read);
@@ -269,12 +269,12 @@ impl Member {
         began
     }
 
-    pub fn receive(&mut self, Envelope { from, to, body, .. }: Envelope) {
+    pub fn receive(&mut self, way: Peer, Envelope { from, to, body, .. }: Envelope) {
         // Its sender will find the real addressee unreachable.
         if to != self.peers.me() {
             return;
         }
-        match self.peers.receive(from, body) {
+        match self.peers.receive(way, from, body) {
             Ok(None) => {}
             Ok(Some(frame)) => {
                 if let Err(error) = self.exchange.receive(from, frame) {

@@ -72,7 +72,7 @@ pub(crate) struct Worker {
     /// As in the last [`freshet_protocol::control::Order::Enroll`].
     pub replica_opened: Option<u64>,
     pub member: Option<Member>,
-    pub early: VecDeque<Envelope>,
+    pub early: VecDeque<(Peer, Envelope)>,
     pub holdings: Holdings,
     pub copies: Copies,
     pub shelf: Shelf,
@@ -314,17 +314,17 @@ impl Worker {
 
     fn receive(&mut self, event: Event) {
         match (event, &mut self.member) {
-            (Event::Message(_, Message::Exchange(envelope)), Some(member))
+            (Event::Message(way, Message::Exchange(envelope)), Some(member))
                 if envelope.generation == self.generation =>
             {
-                member.receive(envelope);
+                member.receive(way, envelope);
             }
-            (Event::Message(_, Message::Exchange(envelope)), _) if envelope.generation > self.generation => {
+            (Event::Message(way, Message::Exchange(envelope)), _) if envelope.generation > self.generation => {
                 // A frame that is dropped here leaves a gap in the numbers, which ends its generation.
                 if self.early.len() == EARLY_MESSAGES_MAX {
                     self.early.pop_front();
                 }
-                self.early.push_back(envelope);
+                self.early.push_back((way, envelope));
             }
             (Event::Message(peer, Message::Knock(incarnation)), member) if incarnation == self.identity.incarnation => {
                 self.network.send(&peer, Message::Knock(incarnation));

@@ -111,10 +111,10 @@ impl Worker {
         self.chores = [Chore::Restart(layout, self.holdings.start(&assignment, self.copies.are_kept()))].into();
         self.copies.restart(&self.holdings);
         let mut member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
-        self.early.retain(|envelope| envelope.generation >= generation);
-        let (due, later) = self.early.drain(..).partition(|envelope| envelope.generation == generation);
+        self.early.retain(|(_, envelope)| envelope.generation >= generation);
+        let (due, later) = self.early.drain(..).partition(|(_, envelope)| envelope.generation == generation);
         self.early = later;
-        due.into_iter().for_each(|envelope| member.receive(envelope));
+        due.into_iter().for_each(|(way, envelope)| member.receive(way, envelope));
         (self.generation, self.arrangement) = (generation, Default::default());
         let loader = self
             .loader

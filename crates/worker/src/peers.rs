@@ -1,6 +1,9 @@
 //! The links to the other members of one generation.
 //!
 //! Nothing is ever sent again. A lost frame or a silent peer is reported, and the coordinator starts a new generation.
+//!
+//! Each member begins by dialing the others. But on a connection that carries frames one way, TCP acknowledges each with a packet
+//! of its own. So the higher of two ranks moves to the lower one's connection, at a moment when none of its frames is on its way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +33,8 @@ const TURN_BYTES: usize = 2 * 1024 * 1024;
 
 struct Link {
     contact: Contact,
+    /// The connection that we send on.
+    way: Peer,
     sent: u64,
     received: u64,
     /// When we began to wait without hearing from it.
@@ -47,6 +52,7 @@ impl Link {
     fn new(contact: Contact, ever_heard: bool) -> Link {
         let (quiet_since, pinged, timed) = Default::default();
         Link {
+            way: Peer::Dialed(contact.address.clone()),
             contact,
             sent: 0,
             received: 0,
@@ -125,7 +131,7 @@ impl Peers {
     fn post(&mut self, to: Rank, body: impl FnOnce(&mut Link) -> Body) {
         let link = self.links.get_mut(&to).expect("the route's peers are the assignment's");
         let envelope = Envelope { generation: self.generation, from: self.me, to, body: body(link) };
-        self.outbox.push((Peer::Dialed(link.contact.address.clone()), Message::Exchange(envelope)));
+        self.outbox.push((link.way.clone(), Message::Exchange(envelope)));
     }
 
     /// Puts one turn's worth of the exchange's frames in the outbox.
@@ -143,20 +149,25 @@ impl Peers {
     fn send(&mut self, to: Rank, bytes: Bytes) {
         self.post(to, |link| {
             link.sent += 1;
-            Body::Frame { number: link.sent - 1, bytes }
+            Body::Frame { number: link.sent - 1, heard: link.received, bytes }
         });
     }
 
-    /// Gives the frame that it holds, if any.
-    pub fn receive(&mut self, from: Rank, body: Body) -> Result<Option<Bytes>, Fault> {
+    /// Gives the frame that it holds, if any. It has come on the connection `way`.
+    pub fn receive(&mut self, way: Peer, from: Rank, body: Body) -> Result<Option<Bytes>, Fault> {
         let Some(link) = self.links.get_mut(&from) else { return Ok(None) };
         (link.quiet_since, link.pinged, link.ever_heard) = (None, None, true);
         match body {
-            Body::Frame { number, bytes } if number == link.received => {
+            Body::Frame { number, heard, bytes } if number == link.received => {
                 link.received += 1;
+                // Our own connection has been opened by then. It stays, and its end tells us at once if the peer has died.
+                if from < self.me && heard > 0 && heard == link.sent && std::env::var_os("X_ONE_WAY").is_none() {
+                    link.way = way;
+                }
                 return Ok(Some(bytes));
             }
-            Body::Pong { frames } if frames == link.received => {
+            // Later frames may have overtaken it on the other connection.
+            Body::Pong { frames } if frames <= link.received => {
                 let now = Instant::now();
                 if link.note_pong(now) {
                     self.post(from, |link| link.timed_ping(now));
@@ -254,7 +265,7 @@ mod tests {
             let mut bytes = 0;
             for (_, message) in std::mem::take(&mut peers.outbox) {
                 let Message::Exchange(Envelope { from, body, .. }) = message else { panic!("not for the exchange") };
-                let frame = members[to].0.receive(from, body).unwrap().unwrap();
+                let frame = members[to].0.receive(Peer::Accepted(1), from, body).unwrap().unwrap();
                 bytes += frame.len();
                 members[to].1.receive(from, frame).unwrap();
             }
@@ -263,6 +274,33 @@ mod tests {
             members[1].1.take(Epoch(1), Stage(1))
         });
         assert!(arrivals.expect("it arrives").into_payloads() == [result]);
+    }
+
+    #[test]
+    fn two_members_come_to_share_a_connection_and_no_frame_overtakes_another() {
+        let (mut lower, mut higher) = (member(Rank(0), Rank(1)).0, member(Rank(1), Rank(0)).0);
+        let send = |from: &mut Peers| {
+            from.send(Rank(1 - from.me.0), Bytes::new());
+            from.outbox.pop().unwrap()
+        };
+        let deliver = |to: &mut Peers, (_, message)| {
+            let Message::Exchange(Envelope { from, body, .. }) = message else { panic!("not for the exchange") };
+            to.receive(Peer::Accepted(7), from, body).unwrap();
+        };
+        deliver(&mut higher, send(&mut lower));
+        let first = send(&mut higher);
+        deliver(&mut higher, send(&mut lower));
+        let second = send(&mut higher);
+        assert!(matches!((&first.0, &second.0), (Peer::Dialed(_), Peer::Dialed(_))));
+        [first, second].into_iter().for_each(|frame| deliver(&mut lower, frame));
+
+        higher.receive(Peer::Accepted(7), Rank(0), Body::Ping).unwrap();
+        let late_pong = higher.outbox.pop().unwrap();
+        deliver(&mut higher, send(&mut lower));
+        let third = send(&mut higher);
+        assert_eq!(third.0, Peer::Accepted(7));
+        [third, late_pong].into_iter().for_each(|message| deliver(&mut lower, message));
+        assert!(matches!(send(&mut lower).0, Peer::Dialed(_)));
     }
 
     #[test]
