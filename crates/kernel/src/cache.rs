@@ -16,7 +16,8 @@ use freshet_rowstore::{Scanned, numbers, split, unread};
 use crate::interner::Interner;
 use crate::kernel::Plan;
 use crate::narrow::{Narrow, grow};
-use crate::slots::Slots;
+use crate::readers::Readers;
+use crate::slots::{Slots, name};
 use crate::values::{Dictionary, Values, decode, gather};
 
 /// The size that a cache may reach before it has shown that replays need more.
@@ -116,6 +117,10 @@ impl Copies {
     /// The position of the first of each of these slots that is empty. They count as filled from now on.
     pub fn claim_empty(&mut self, slots: &[u32], is_replay: bool) -> Vec<usize> {
         let mut empty = Vec::new();
+        // A small dimension is mostly whole, and that is quicker to see than each slot's state.
+        if self.states.len() < 4 * slots.len() && self.states.iter().fold(true, |all, it| all & (*it == State::Filled)) {
+            return empty;
+        }
         for (at, slot) in slots.iter().enumerate() {
             let state = &mut self.states[*slot as usize];
             if *state != State::Filled {
@@ -150,12 +155,6 @@ impl Copies {
         let words = self.positions.capacity() + self.spares.capacity();
         self.slots.footprint() + self.states.capacity() + 4 * words + values.sum::<usize>()
     }
-}
-
-/// A window's key is empty, and must not be taken for NULL.
-#[inline]
-fn name(key: &[u8]) -> &[u8] {
-    if key.is_empty() { &[0] } else { key }
 }
 
 /// The distinct ones of some slots, and the position of each of those among them. `scratch` has a zero for each slot.
@@ -266,18 +265,22 @@ impl Cache {
         referred
     }
 
-    /// Puts copies into slots.
-    pub fn fill(&mut self, plan: &Plan, path: usize, slots: &[u32], rows: &[&[u8]]) {
-        let (own, is_valued) = (&mut self.paths[path], &plan.interests.paths[path].is_valued);
+    /// Puts copies into slots. Those then have only the values and the links that these readers need.
+    pub fn fill(&mut self, plan: &Plan, path: usize, slots: &[u32], rows: &[&[u8]], readers: &Readers) {
+        let (own, interest) = (&mut self.paths[path], &plan.interests.paths[path]);
         let (types, children) = (&plan.shape.paths[path].types, &plan.shape.paths[path].children);
-        let fields = split(types, rows.to_vec(), |_| true);
-        for (at, (values, fields)) in own.columns.iter_mut().zip(&fields).enumerate() {
-            if is_valued[at] { values.set(types[at], slots, fields) } else { values.set_presence(slots, fields) }
+        let is_read = |column: usize| interest.columns[column].overlaps(readers);
+        let children = children.iter().enumerate().filter(|(_, it)| plan.interests.paths[**it].followers.overlaps(readers));
+        let children = Vec::from_iter(children);
+        let is_key = |column: usize| children.iter().any(|(_, child)| plan.keys[**child].columns.contains(&column));
+        let fields = split(types, rows.to_vec(), |column| is_read(column) || is_key(column));
+        for (at, (values, fields)) in own.columns.iter_mut().zip(&fields).enumerate().filter(|(at, _)| is_read(*at)) {
+            if interest.is_valued[at] { values.set(types[at], slots, fields) } else { values.set_presence(slots, fields) }
         }
         own.widest = rows.iter().fold(own.widest, |widest, row| widest.max(row.len()));
 
         let key = |(at, fields): (usize, Vec<_>)| {
-            children.iter().any(|child| plan.keys[*child].columns.contains(&at)).then(|| {
+            is_key(at).then(|| {
                 match numbers::are_of(types[at]) {
                     true => Scanned::Array(decode(types[at], fields)),
                     false => Scanned::Fields(fields, (0..rows.len() as u32).collect()),
@@ -285,7 +288,7 @@ impl Cache {
             })
         };
         let keys = Vec::from_iter(fields.into_iter().enumerate().map(key));
-        for (at, child) in children.iter().enumerate() {
+        for (at, child) in children {
             let referred = self.referred_slots(plan, *child, &keys, rows.len());
             self.paths[path].links[at].set(slots, referred.iter().map(|slot| u64::from(*slot)));
         }

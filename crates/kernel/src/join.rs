@@ -81,7 +81,7 @@ impl Shards<'_> {
         let own = chunk.facts.scan(&shape.fact_types, is_wanted);
         for (at, path) in needed() {
             let mut of_sides = match (chunk.edited, path.parent) {
-                (Some(edited), _) if is_edited(at) => self.version_slots(cache, edited, chunk, &used, &sides),
+                (Some(edited), _) if is_edited(at) => self.version_slots(cache, edited, chunk, (&used, &concerned), &sides),
                 (_, None) => vec![cache.referred_slots(self.plan, at, &own, len)],
                 (_, Some(parent)) => {
                     let link = shape.paths[parent].children.partition_point(|child| *child < at);
@@ -125,12 +125,12 @@ impl Shards<'_> {
         cache: &mut Cache,
         edited: Edited,
         chunk: &Chunk,
-        used: &[usize],
+        (used, concerned): (&[usize], &Readers),
         sides: &[Side],
     ) -> Vec<Vec<u32>> {
         let spare = cache.paths[edited.path].spare_slots(sides.len() * used.len());
         let versions = sides.iter().flat_map(|side| used.iter().map(|set| edited.versions[set + side.offset]));
-        cache.fill(self.plan, edited.path, &spare, &Vec::from_iter(versions));
+        cache.fill(self.plan, edited.path, &spare, &Vec::from_iter(versions), concerned);
         let mut of_set = vec![0; edited.versions.len()];
         let of_side = |spare: &[u32]| {
             used.iter().zip(spare).for_each(|(set, slot)| of_set[*set] = *slot);
@@ -151,7 +151,8 @@ impl Shards<'_> {
             });
         }
         if !missing.is_empty() {
-            cache.fill(self.plan, path, &missing, &Vec::from_iter(copies_of(&self.copies, &stored.hashed())));
+            let rows = Vec::from_iter(copies_of(&self.copies, &stored.hashed()));
+            cache.fill(self.plan, path, &missing, &rows, &self.plan.interests.running);
         }
     }
 

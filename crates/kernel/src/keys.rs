@@ -125,6 +125,26 @@ impl DistinctKeys {
         self.shards.iter().enumerate().filter_map(|(at, shard)| Some((at, *shard, self.keys.get(at)?)))
     }
 
+    /// How many rows each pair has.
+    pub fn sizes(&self) -> Vec<usize> {
+        let mut sizes = vec![0; self.shards.len()];
+        self.of_row.iter().for_each(|key| sizes[*key as usize] += 1);
+        sizes
+    }
+
+    /// The rows in the order of their keys' [ordinals](Keys::ordinal). Those of one pair are together, and keep their order.
+    pub fn order(&self) -> Vec<u32> {
+        let mut pairs = Vec::from_iter((0..self.shards.len()).map(|at| (self.keys.ordinal(at), at)));
+        pairs.sort_unstable();
+        let (mut places, mut end, mut order) = (self.sizes(), 0, vec![0; self.of_row.len()]);
+        pairs.into_iter().for_each(|(_, at)| end += std::mem::replace(&mut places[at], end));
+        for (key, row) in self.of_row.iter().zip(0..) {
+            order[places[*key as usize]] = row;
+            places[*key as usize] += 1;
+        }
+        order
+    }
+
     /// The keys under which a path with this number stores something for the [valid](Self::valid) pairs.
     pub fn stored(&self, number: u64) -> StoredKeys {
         StoredKeys::new(number, self.valid().map(|(_, shard, key)| (shard, key)))

@@ -14,6 +14,7 @@ mod kernel;
 mod keys;
 mod message;
 mod narrow;
+mod parting;
 mod readers;
 mod registry;
 mod replay;

@@ -64,6 +64,15 @@ impl Readers {
         self.0[reader / 64] |= 1 << (reader % 64);
     }
 
+    /// The size of its union with another.
+    pub fn len_with(&self, other: &Self) -> usize {
+        self.0.iter().zip(&other.0).map(|(own, other)| (own | other).count_ones() as usize).sum()
+    }
+
+    pub fn is_within(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).all(|(own, other)| own & !other == 0)
+    }
+
     pub fn overlaps(&self, other: &Self) -> bool {
         self.0.iter().zip(&other.0).any(|(own, other)| own & other != 0)
     }
@@ -107,6 +116,11 @@ impl ReaderSets {
     #[inline]
     pub fn get_mut(&mut self, at: usize) -> &mut [u64] {
         &mut self.bits[at * self.words..][..self.words]
+    }
+
+    /// The first two sets, the next two, and so on.
+    pub fn pairs(&self) -> impl Iterator<Item = [&[u64]; 2]> {
+        self.bits.chunks_exact(2 * self.words).map(|pair| pair.split_at(self.words).into())
     }
 
     pub fn has_any(&self, at: usize) -> bool {

@@ -8,19 +8,18 @@ use freshet_operators::{Emit, OverBudget};
 use freshet_protocol::Vnode;
 use freshet_rows::BATCH_BYTES_MAX;
 use freshet_rowstore::{IndexOf, RowId, decode};
-use freshet_state::{Bag, Key};
+use freshet_state::{Bag, Key, Map};
 
 use crate::join::{Chunk, Edited};
 use crate::keys::StoredKeys;
 use crate::message::{Update, tag};
+use crate::parting::Classes;
 use crate::readers::ReaderSets;
 use crate::shards::{IndexedFacts, Referrers, Shards, copies_of};
 
 /// Facts are replayed in chunks of so many. Each reader pays a fixed cost for each chunk.
 const CHUNK_FACTS_MAX: Size = Size::new(16 * 1024);
 const SPILLED_CHUNK_FACTS_MAX: Size = Size::new(2048);
-/// Fewer facts than this are not worth a chunk of their own.
-const SEPARATE_FACTS_MIN: Size = Size::new(128);
 
 /// A fact to replay, and the position of the set of readers for which it is retracted. It is added for the next set.
 #[derive(Clone, Copy)]
@@ -37,7 +36,7 @@ impl Referrers<'_> {
     /// The facts that reach those of the edited copies that concern anybody.
     fn find_facts(
         &mut self,
-        facts: &mut IndexedFacts,
+        (facts, copies): (&mut IndexedFacts, &Map),
         mut path: usize,
         edits: &[Update],
         sets: &ReaderSets,
@@ -59,7 +58,11 @@ impl Referrers<'_> {
                 }
                 out.work(&[])?;
             }
-            (stored, path) = (StoredKeys::new(self.numbers[parent], referrers), parent);
+            let is_wanted = self.sift(copies, parent, (&referrers, &concerns), sets, out)?;
+            let wanted = referrers.into_iter().zip(&is_wanted).filter_map(|(it, is_wanted)| is_wanted.then_some(it));
+            (stored, path) = (StoredKeys::new(self.numbers[parent], wanted), parent);
+            let mut is_wanted = is_wanted.into_iter();
+            concerns.retain(|_| is_wanted.next() == Some(true));
         }
         let (mut found, mut concerns) = (Vec::new(), &concerns[..]);
         for keys in Vec::from_iter(stored.iter()).chunk_by(|a, b| a.0 == b.0) {
@@ -84,6 +87,39 @@ impl Referrers<'_> {
             }
         }
         Ok(found)
+    }
+
+    /// Whether the facts that reach each of some copies may be of use to the readers of its edit. They are not if the copy fails a
+    /// condition of each of those.
+    fn sift(
+        &self,
+        copies: &Map,
+        path: usize,
+        (keys, concerns): (&[(Vnode, &[u8])], &[u32]),
+        sets: &ReaderSets,
+        out: &mut dyn Emit,
+    ) -> Result<Vec<bool>, OverBudget> {
+        let (interest, mut is_wanted) = (&self.plan.interests.paths[path], vec![true; keys.len()]);
+        let (mut doubtful, mut of_doubtful, mut end) = (Vec::new(), Vec::new(), 0);
+        for run in concerns.chunk_by(u32::eq) {
+            let readers = sets.union((run[0] as usize..).take(2));
+            end += run.len();
+            if readers.is_within(&interest.choosy) {
+                doubtful.extend((end - run.len()..end).map(|at| (at, of_doubtful.len())));
+                of_doubtful.push(readers);
+            }
+        }
+        for doubtful in doubtful.chunks(BATCH_ROWS.get()) {
+            let stored = StoredKeys::new(self.numbers[path], doubtful.iter().map(|(at, _)| keys[*at]));
+            let mut left = ReaderSets::repeat(&interest.choosy, 0);
+            doubtful.iter().for_each(|(_, readers)| left.push(&of_doubtful[*readers]));
+            let rows = Vec::from_iter(copies_of(copies, &stored.hashed()));
+            out.has_read(rows.len(), rows.iter().map(|row| row.len()).sum());
+            interest.sift(&self.plan.shape.paths[path].types, rows, &mut left);
+            doubtful.iter().enumerate().for_each(|(row, (at, _))| is_wanted[*at] = left.has_any(row));
+            out.work(&[])?;
+        }
+        Ok(is_wanted)
     }
 }
 
@@ -118,7 +154,7 @@ impl Shards<'_> {
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         } else {
             let sets = self.plan.interests.paths[path].concerned(&shape.paths[path].types, &versions);
-            let found = self.referrers.find_facts(&mut self.stored, path, edits, &sets, from, out)?;
+            let found = self.referrers.find_facts((&mut self.stored, &self.copies), path, edits, &sets, from, out)?;
             self.replay(found, &sets, Edited { path, versions: &versions }, out)?
         };
         let done = edits.partition_point(|edit| cursor.is_none_or(|(shard, _)| edit.shard < shard));
@@ -170,21 +206,13 @@ impl Shards<'_> {
         let chunk_facts = if self.have_spilled { SPILLED_CHUNK_FACTS_MAX.get() } else { CHUNK_FACTS_MAX.get() };
         // Each step lists the facts anew, so it must get through a fair part of them.
         let chunk_facts = chunk_facts.min((out.fuel().rows as usize).max(found.len() / 4 + 1));
-        for (number, found) in found.chunks_mut(chunk_facts).enumerate() {
+        let classes = Classes::new(&self.plan.interests, sets);
+        for (number, found) in found.chunks(chunk_facts).enumerate() {
             if number > 0 && !out.has_fuel() {
                 return Ok(Some((found[0].shard, found[0].id)));
             }
-            // Each bound of a window has readers of its own, who need far fewer columns than all of them together.
-            let is_window = self.plan.terms[edited.path].is_some();
-            if is_window {
-                found.sort_by_key(|fact| fact.concern);
-            }
-            let mut rest = &found[..];
-            while !rest.is_empty() {
-                let concern =
-                    rest.get(SEPARATE_FACTS_MIN.get()).filter(|_| is_window).map_or(u32::MAX, |fact| fact.concern);
-                let part = rest.split_off(..rest.partition_point(|fact| fact.concern <= concern));
-                self.replay_chunk(part.expect("it is within the rest"), sets, edited, out)?;
+            for part in classes.part(found, |fact| fact.concern as usize / 2) {
+                self.replay_chunk(&part, sets, edited, out)?;
             }
         }
         Ok(None)

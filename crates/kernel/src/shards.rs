@@ -47,8 +47,10 @@ pub mod slot {
 
     /// The kernel's index.
     pub const RANGES: u8 = 0;
-    /// That of the facts. It lists a shard's blocks by their latest terms.
+    /// Those of the facts. One lists a shard's blocks by their latest terms. The other counts each lease's blocks under the
+    /// empty key, and has its lists of keys under the number of their path and its own.
     pub const EXPIRING: u8 = 1;
+    pub const LEASES: u8 = 2;
 }
 
 /// All but the facts have [`StoredKeys`].

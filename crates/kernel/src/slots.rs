@@ -19,10 +19,17 @@ pub enum Slots {
 
 /// The first place of a key is its own low bits, so ids that lie close together never collide, and are near each other in memory.
 pub struct Integers {
-    /// Each is a slot, or zero. They are at most half full.
-    buckets: Vec<u32>,
+    /// Each is zero or has a slot in its low bits, as many as number the buckets. They are at most half full, which leaves the
+    /// highest of those bits to tell that a key is not at home. The other bits are the key's own, so one load finds most keys.
+    buckets: Vec<u64>,
     keys: Vec<i64>,
     seed: u64,
+}
+
+/// A window's key is empty, and must not be taken for NULL.
+#[inline]
+pub fn name(key: &[u8]) -> &[u8] {
+    if key.is_empty() { &[0] } else { key }
 }
 
 impl Slots {
@@ -79,7 +86,7 @@ impl Slots {
     pub fn find(&self, key: &[u8]) -> Option<u32> {
         match self {
             Self::Integers(it) => {
-                Some(it.buckets[it.probe(Field::key(Type::Int8).decode_integer(key) as i64)]).filter(|it| *it != 0)
+                Some(it.slot_in(it.probe(Field::key(Type::Int8).decode_integer(key) as i64))).filter(|it| *it != 0)
             }
             Self::Encoded(interner) => interner.find(key),
         }
@@ -121,11 +128,16 @@ impl Integers {
             & (self.buckets.len() - 1)
     }
 
+    #[inline(always)]
+    fn slot_in(&self, bucket: usize) -> u32 {
+        (self.buckets[bucket] & (self.buckets.len() as u64 / 2 - 1)) as u32
+    }
+
     /// The bucket of a key, or the free one that it would get.
     #[inline(always)]
     fn probe(&self, key: i64) -> usize {
         let mut at = self.home(key);
-        while self.buckets[at] != 0 && self.keys[self.buckets[at] as usize] != key {
+        while self.buckets[at] != 0 && self.keys[self.slot_in(at) as usize] != key {
             // Two runs of ids may overlap, and the one must not have to walk along the other.
             at = (at + (self.mix(key as u64 ^ key as u64 >> 32) | 1)) & (self.buckets.len() - 1);
         }
@@ -134,35 +146,68 @@ impl Integers {
 
     #[inline(always)]
     fn slot(&mut self, key: i64) -> u32 {
-        let at = self.probe(key);
-        if self.buckets[at] == 0 { self.insert(at, key) } else { self.buckets[at] }
+        match self.slot_in(self.probe(key)) {
+            0 => self.insert(key),
+            slot => slot,
+        }
     }
 
-    /// Most keys are at home. Those are found by loops without a branch, so that their cache misses overlap.
+    /// Most keys are at home. Those are found by a loop without a branch, so that their cache misses overlap.
     fn slots<T: Copy + Into<i64>>(&mut self, keys: &[T], column: &dyn Array) -> Vec<u32> {
-        let mut slots = Vec::from_iter(keys.iter().map(|key| self.buckets[self.home((*key).into())]));
-        let is_found = |row: usize| (self.keys[slots[row] as usize] == keys[row].into()) & (slots[row] != 0);
-        let mut others = !&BooleanBuffer::collect_bool(keys.len(), is_found);
+        let len = self.buckets.len() as u64;
+        let at_home = |key: &T| {
+            let rest = self.buckets[self.home((*key).into())] ^ ((*key).into() as u64 & !(len - 1));
+            std::hint::select_unpredictable(rest < len / 2, rest as u32, 0)
+        };
+        let mut slots = Vec::from_iter(keys.iter().map(at_home));
+        let mut others = BooleanBuffer::collect_bool(keys.len(), |row| slots[row] == 0);
         if let Some(nulls) = column.nulls() {
             others = &others & nulls.inner();
-            slots.iter_mut().zip(nulls).for_each(|(slot, is_valid)| *slot *= u32::from(is_valid));
+            (!nulls.inner()).set_indices().for_each(|row| slots[row] = 0);
         }
         others.set_indices().for_each(|row| slots[row] = self.slot(keys[row].into()));
         slots
     }
 
+    fn place(&mut self, slot: u32) {
+        let (key, len) = (self.keys[slot as usize], self.buckets.len() as u64);
+        let at = self.probe(key);
+        self.buckets[at] = key as u64 & !(len - 1) | if at == self.home(key) { 0 } else { len / 2 } | u64::from(slot);
+    }
+
     #[inline(never)]
-    fn insert(&mut self, at: usize, key: i64) -> u32 {
+    fn insert(&mut self, key: i64) -> u32 {
         let slot = self.keys.len() as u32;
-        self.buckets[at] = slot;
         self.keys.push(key);
         if 2 * self.keys.len() > self.buckets.len() {
-            let larger = vec![0; (2 * self.keys.len()).next_power_of_two()];
-            for slot in std::mem::replace(&mut self.buckets, larger).into_iter().filter(|slot| *slot != 0) {
-                let at = self.probe(self.keys[slot as usize]);
-                self.buckets[at] = slot;
+            let slots = Vec::from_iter((0..self.buckets.len()).map(|at| self.slot_in(at)).filter(|slot| *slot != 0));
+            self.buckets = vec![0; (2 * self.keys.len()).next_power_of_two()];
+            slots.into_iter().for_each(|slot| self.place(slot));
+        }
+        self.place(slot);
+        slot
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[test]
+    fn keys_that_agree_in_some_bits_keep_their_own_slots() {
+        let (mut slots, mut known) = (Slots::new(true), HashMap::from([(None, 0)]));
+        for round in 0..400i64 {
+            let key = |at: i64| (at % 7 != 0).then(|| (at - 20).wrapping_shl((round % 64) as u32) ^ (round / 64 % 3));
+            let keys = Int64Array::from_iter((0..40).map(key));
+            (0..round % 5 * round % 9).for_each(|_| _ = slots.spare());
+            for (key, slot) in keys.iter().zip(slots.of_integers(&keys).unwrap()) {
+                assert_eq!(*known.entry(key).or_insert(slot), slot);
             }
         }
-        slot
+        assert_eq!(known.values().collect::<std::collections::HashSet<_>>().len(), known.len());
     }
 }

@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, make_comparator};
 use arrow::compute::SortOptions;
 use freshet_plan::{Expr, ExprKind, Function, Stream, Type};
 use freshet_rows::Codec;
-use freshet_rowstore::{split, unread};
+use freshet_rowstore::{decode, split, unread};
 use freshet_scalar::{Program, can_fail};
 
 use crate::readers::{Member, ReaderSets, Readers};
@@ -24,6 +24,8 @@ pub struct Interests {
     pub running: Readers,
     pub facts: Interest,
     pub paths: Vec<Interest>,
+    /// For each column that a join may have to read, and each path that it may have to follow, the readers that need that.
+    pub needs: Vec<Readers>,
 }
 
 /// What they take from the facts, or from the copies of one path.
@@ -31,6 +33,8 @@ pub struct Interest {
     /// The readers of any of its columns, and those of each.
     pub readers: Readers,
     pub columns: Vec<Readers>,
+    /// The readers of its columns, and of those of the paths that go on from it.
+    pub followers: Readers,
     /// For each column, whether any reader wants more of it than whether it is NULL. An inner join asks only that of a key.
     pub is_valued: Vec<bool>,
     /// For each column, the readers that watch it as it is.
@@ -38,6 +42,8 @@ pub struct Interest {
     /// For each column, the readers that follow a lookup whose key is computed from it.
     followed_columns: Vec<Readers>,
     watches: Vec<Watch>,
+    /// The readers that want only some of the rows that there are.
+    pub choosy: Readers,
     pub window: Window,
 }
 
@@ -47,6 +53,8 @@ struct Watch {
     readers: Readers,
     /// Those of the readers that want only the rows for which it is true.
     requiring: Readers,
+    /// Whether it depends on more than which columns are NULL.
+    is_valued: bool,
 }
 
 /// Whether it takes time only in proportion to its input. Others are left to their readers, who are blamed for that time.
@@ -107,8 +115,11 @@ impl Interests {
         let mut paths: Vec<Interest> =
             shape.paths.iter().enumerate().map(|(at, path)| interest(Some(at), path.types.len())).collect();
         let mut followers: Vec<Readers> = paths.iter().map(|path| path.readers.clone()).collect();
-        for path in shape.paths.iter().rev() {
+        let mut needs = Vec::from_iter(paths.iter().chain([&facts]).flat_map(|it| &it.columns).cloned());
+        for (at, path) in shape.paths.iter().enumerate().rev() {
             let own = followers.pop().expect("each path has followers");
+            needs.push(own.clone());
+            paths[at].followers = own.clone();
             path.parent.inspect(|parent| own.add_to(&mut followers[*parent].0));
             let parent = path.parent.map_or(&mut facts, |parent| &mut paths[parent]);
             path.key.iter().flat_map(Expr::columns).for_each(|at| own.add_to(&mut parent.followed_columns[at].0));
@@ -123,7 +134,8 @@ impl Interests {
                 }
             }
         }
-        Self { readers: members.len(), running, facts, paths }
+        needs.retain(|readers| !readers.is_empty());
+        Self { readers: members.len(), running, facts, paths, needs }
     }
 }
 
@@ -132,22 +144,32 @@ impl Interest {
         let (columns, watched_columns) = (vec![none.clone(); width], vec![none.clone(); width]);
         let mut this = Self {
             readers: none.clone(),
+            followers: none.clone(),
             is_valued: vec![false; width],
             columns,
             followed_columns: watched_columns.clone(),
             watched_columns,
             watches: Vec::new(),
+            choosy: none.clone(),
             window: Window::default(),
         };
         for (expr, [readers, requiring]) in watched {
             let columns: Vec<usize> = expr.columns().into_iter().collect();
             readers.add_to(&mut this.readers.0);
             columns.iter().for_each(|column| readers.add_to(&mut this.columns[*column].0));
-            mark_valued(&expr, &mut this.is_valued);
+            let mut is_valued = vec![false; width];
+            mark_valued(&expr, &mut is_valued);
+            this.is_valued.iter_mut().zip(&is_valued).for_each(|(any, own)| *any |= own);
+            let is_valued = is_valued.contains(&true);
             match expr.as_column() {
                 _ if is_window => this.window.watch(expr, readers),
                 Some(column) if requiring.is_empty() => this.watched_columns[column] = readers,
-                _ => this.watches.push(Watch { program: Program::compile(&expr), columns, readers, requiring }),
+                _ => {
+                    if is_valued {
+                        requiring.add_to(&mut this.choosy.0);
+                    }
+                    this.watches.push(Watch { program: Program::compile(&expr), columns, readers, requiring, is_valued })
+                }
             }
         }
         this
@@ -192,10 +214,30 @@ impl Interest {
         let any = concerned.union(0..len);
         for (watch, result) in self.watches.iter().zip(results).filter(|(watch, _)| watch.requiring.overlaps(&any)) {
             let Some(values) = result.unwrap_or_else(|| evaluate(watch)) else { continue };
-            let truths = values.as_boolean().values();
-            let passing = values.nulls().map_or_else(|| truths.clone(), |valid| truths & valid.inner());
-            (!&passing).set_indices().for_each(|version| watch.requiring.remove_from(concerned.get_mut(version)));
+            watch.reject(&values, &mut concerned);
         }
         concerned
+    }
+
+    /// Removes from each row's set the readers whose conditions the row fails.
+    pub fn sift(&self, types: &[Type], rows: Vec<&[u8]>, sets: &mut ReaderSets) {
+        let (len, any) = (rows.len(), sets.union(0..rows.len()));
+        let watches = Vec::from_iter(self.watches.iter().filter(|it| it.is_valued && it.requiring.overlaps(&any)));
+        let columns = decode(types, rows, |column| watches.iter().any(|watch| watch.columns.contains(&column)));
+        for watch in watches {
+            let (values, failures) = watch.program.evaluate(&columns, len);
+            if failures.is_empty() {
+                watch.reject(&values, sets);
+            }
+        }
+    }
+}
+
+impl Watch {
+    /// Removes those who require it from the set of each row for which it is not true.
+    fn reject(&self, values: &ArrayRef, sets: &mut ReaderSets) {
+        let truths = values.as_boolean().values();
+        let passing = values.nulls().map_or_else(|| truths.clone(), |valid| truths & valid.inner());
+        (!&passing).set_indices().for_each(|row| self.requiring.remove_from(sets.get_mut(row)));
     }
 }

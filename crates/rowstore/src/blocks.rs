@@ -61,6 +61,18 @@ fn unpack<'a>(
 }
 
 impl<'a> Block<'a> {
+    /// How many of the first rows fit into a block, whichever order they are put in.
+    pub fn fitting(rows: &[StoredRow]) -> usize {
+        // Each page but the last has the most rows or the most bytes, and so weighs at least as much as the second.
+        let (mut weight, mut bytes) = (0, 0);
+        let fits = |row: &&StoredRow| {
+            weight += PAGE_BYTES_MAX.min((PAGE_BYTES_MAX >> ROW_BITS) + row.bytes.len());
+            bytes += row.bytes.len();
+            weight <= PAGE_BYTES_MAX << PAGE_BITS && bytes < BATCH_BYTES_MAX
+        };
+        rows.iter().take(BLOCK_ROWS_MAX).take_while(fits).count().max(rows.len().min(1))
+    }
+
     /// Writes as many of the first rows as fit into a block, and returns how many those are.
     pub fn write(number: u64, time: Timestamp, types: &[Type], rows: &[StoredRow], out: &mut Vec<u8>) -> usize {
         varint::put(out, number);

@@ -77,6 +77,12 @@ impl Column {
         self.has_nulls
     }
 
+    /// The number in all its fields, if they take no bits.
+    #[inline(always)]
+    pub fn constant(self) -> Option<i64> {
+        (self.bits == 0 && !self.has_nulls).then_some(self.least)
+    }
+
     /// Whether its numbers are the places of [strings](PageRows::string).
     #[inline(always)]
     pub fn has_strings(self) -> bool {

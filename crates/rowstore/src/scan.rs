@@ -21,6 +21,9 @@ pub struct PackedRows<'a> {
     runs: Vec<(PackedPage<'a>, usize)>,
     /// Each row's place in its page.
     places: Vec<u8>,
+    /// Whether some page has a count that is not one.
+    has_counts: bool,
+    bytes: usize,
 }
 
 /// One column of some rows.
@@ -71,6 +74,8 @@ impl<'a> PackedRows<'a> {
         self.places.extend(places);
         let last = self.places[start..].iter().fold(0, |last, place| last.max(*place));
         assert!(usize::from(last) < page.len(), "an id names a stored row");
+        self.has_counts |= page.column(0).constant() != Some(1);
+        self.bytes += (self.places.len() - start) * page.row_bytes_max();
         self.runs.extend((start..self.places.len()).step_by(256).map(|at| (page, self.places.len().min(at + 256))));
     }
 
@@ -93,7 +98,7 @@ impl<'a> PackedRows<'a> {
 
     /// The most that they take in the row codec.
     pub(crate) fn bytes(&self) -> usize {
-        self.runs().map(|(page, _, places)| places.len() * page.row_bytes_max()).sum()
+        self.bytes
     }
 
     pub(crate) fn split_off(&mut self, at: usize) -> Self {
@@ -101,12 +106,15 @@ impl<'a> PackedRows<'a> {
         let runs = Vec::from_iter(self.runs[cut..].iter().map(|(page, end)| (*page, end - at)));
         self.runs.truncate(cut + usize::from(self.start(cut) < at));
         self.runs.last_mut().into_iter().for_each(|(_, end)| *end = at);
-        Self { runs, places: self.places.split_off(at) }
+        let mut rest = Self { runs, places: self.places.split_off(at), has_counts: self.has_counts, bytes: 0 };
+        rest.bytes = rest.runs().map(|(page, _, places)| places.len() * page.row_bytes_max()).sum();
+        self.bytes -= rest.bytes;
+        rest
     }
 
     pub(crate) fn counts(&self) -> Vec<i64> {
-        let mut counts = vec![0; self.len()];
-        for (page, start, places) in self.runs() {
+        let mut counts = vec![1; self.len()];
+        for (page, start, places) in self.runs().take_while(|_| self.has_counts) {
             let column = page.column(0);
             page.rows().read(column, places, counts[start..].iter_mut(), |count, number, _| *count = number);
         }

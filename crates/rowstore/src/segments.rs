@@ -273,7 +273,8 @@ impl Segments<'_> {
         for segment in &directory.segments {
             let (first_ranks, is_whole, mut rest) = (segment.first_ranks(), segment.is_whole(), &sought[..]);
             for (leaf, &first_rank) in first_ranks.iter().enumerate().rev() {
-                let own = rest.split_off(rest.partition_point(|(rank, _)| *rank < first_rank)..).expect("it is within");
+                let own = gallop(0, rest.len(), |back| rest[rest.len() - 1 - back].0 >= first_rank);
+                let own = rest.split_off(rest.len() - own..).expect("it is within");
                 due.extend((!own.is_empty()).then_some((segment, is_whole, leaf, first_rank, own)));
             }
         }

@@ -93,6 +93,12 @@ impl Stages {
         })
     }
 
+    /// Has the first phase count the rows that pass a filter. Returns the condition that a finer group has any.
+    pub fn has_rows(&mut self, filter: Option<Expr>) -> Expr {
+        let count = AggregateCall { function: AggregateFunction::Count, arg: None, distinct: false, filter, ty: Type::Int8 };
+        binary(">", self.call(FIRST, count), bigint(0)).expect("both are integers")
+    }
+
     /// Adds the second phase's calls for `call`. `partial` must give a function's result for one finer group, in the
     /// type that it is asked for.
     fn combine(

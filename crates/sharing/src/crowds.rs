@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Fingerprint, Width};
+use freshet_plan::{AggregateCall, Fingerprint, Width};
+
+use crate::sources::Conjuncts;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rewrite {
@@ -21,6 +23,21 @@ pub enum Rewrite {
     SeparateJoins,
     /// A top-N without partitions has all its work on one vnode. Such top-Ns spread only once they outnumber a pool's threads.
     WholeShortlist,
+    /// Too many aggregates to each go before its lookup may have [`SharedCells`].
+    ShareCells,
+}
+
+/// One aggregate by a lookup's key that serves views with different filters and calls.
+#[derive(Clone, Default, PartialEq)]
+pub struct SharedCells {
+    pub filters: BTreeSet<Conjuncts>,
+    /// Each has its view's filter.
+    pub calls: Vec<AggregateCall>,
+}
+
+impl SharedCells {
+    /// Each cell that changes is sent and stored whole, which costs more than a kernel would if the keys are many.
+    const CALLS_MAX: usize = 32;
 }
 
 impl Rewrite {
@@ -31,7 +48,7 @@ impl Rewrite {
 
     fn uses_max(self, width: Width) -> usize {
         match self {
-            Self::AggregateBeforeLookups => 4,
+            Self::AggregateBeforeLookups | Self::ShareCells => 4,
             Self::PruneAfterHaving => 4,
             Self::Shortlist => 32,
             Self::WholeShortlist => 32 * width.times(),
@@ -49,6 +66,10 @@ pub struct Crowds {
     pub width: Width,
     /// The distinct sources that each has made.
     uses: BTreeMap<(Rewrite, Fingerprint), BTreeSet<Fingerprint>>,
+    /// By their sources and groups.
+    cells: BTreeMap<Fingerprint, SharedCells>,
+    /// Whether any of those have grown, so that the views before do not share them with those after.
+    has_grown: bool,
 }
 
 impl Crowds {
@@ -60,19 +81,38 @@ impl Crowds {
         self.uses.entry((rewrite, source)).or_default().insert(made);
     }
 
-    /// Forbids the rewrites that were used too often or in vain, and starts counting anew. Returns whether there were any.
+    pub fn cells(&self, name: Fingerprint) -> SharedCells {
+        self.cells.get(&name).cloned().unwrap_or_default()
+    }
+
+    /// Notes what some of a source's shared cells have become with another view.
+    pub fn share_cells(&mut self, source: Fingerprint, name: Fingerprint, shared: &SharedCells) {
+        self.count(Rewrite::ShareCells, source, name);
+        if shared.calls.len() > SharedCells::CALLS_MAX {
+            self.crowded.insert(Rewrite::ShareCells.of(source));
+        }
+        self.has_grown |= self.cells.insert(name, shared.clone()).as_ref() != Some(shared);
+    }
+
+    /// Forbids the rewrites that were used too often or in vain, and starts counting anew. Returns whether the views must be
+    /// normalized again.
     ///
     /// Aggregating first is in vain for a source that `is_stored` for other views anyway.
     pub fn thin(&mut self, is_stored: impl Fn(Fingerprint) -> bool) -> bool {
         let before = self.crowded.len();
+        let pooled = self.uses.keys().any(|it| it.0 == Rewrite::ShareCells); // TRIAL
         let uses = std::mem::take(&mut self.uses).into_iter();
         for ((rewrite, source), made) in uses {
-            if made.len() > rewrite.uses_max(self.width)
-                || rewrite == Rewrite::AggregateBeforeLookups && is_stored(source)
-            {
+            let is_vain = matches!(rewrite, Rewrite::AggregateBeforeLookups | Rewrite::ShareCells) && is_stored(source);
+            if made.len() > rewrite.uses_max(self.width) || is_vain {
                 self.crowded.insert(rewrite.of(source));
             }
+            // Nor could they share their cells.
+            if is_vain {
+                self.crowded.insert(Rewrite::ShareCells.of(source));
+            }
         }
-        self.crowded.len() > before
+        if !self.has_grown && self.crowded.len() == before && pooled && let Ok(f) = std::env::var("POOLLOG") { use std::io::Write; _ = std::fs::OpenOptions::new().append(true).create(true).open(f).unwrap().write_all(format!("{:?}\n", std::thread::current().name()).as_bytes()); } // TRIAL
+        std::mem::take(&mut self.has_grown) || self.crowded.len() > before
     }
 }

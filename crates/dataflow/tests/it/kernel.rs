@@ -126,6 +126,75 @@ fn keeps_nothing(retention: &str) {
     assert!(sizes[20..].iter().min().unwrap() * 4 < sizes[6..10].iter().max().unwrap() * 5, "{sizes:?}");
 }
 
+/// Views come and go while blocks share leases, so paths are added to those and retired from them.
+#[test]
+fn facts_that_expire_keep_their_copies_for_as_long_as_they_need_them() {
+    const VIEWS: [&str; 4] = [
+        "o.a, count(*) FROM visits v LEFT JOIN orders o ON o.id = v.o",
+        "z.a, sum(v.o) FROM visits v JOIN zones z ON z.id = v.zone",
+        "c.a, max(v.o) FROM visits v JOIN orders o ON o.id = v.o JOIN zones z ON z.id = o.zone JOIN cities c ON c.id = z.city",
+        "z.city, count(*) FROM visits v LEFT JOIN zones z ON z.id = v.zone",
+    ];
+    for seed in 0..8 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let tested = if seed == 2 { Local::spilling(2, seed) } else { Local::new(2, seed) };
+        let tested = if seed % 2 == 0 { tested } else { tested.in_tiny_steps().strict(16) };
+        let mut both =
+            [with_strategy(tested, Strategy::AlwaysKernel), with_strategy(Local::new(1, 0), Strategy::NeverKernel)];
+        both.iter_mut().for_each(|it| it.define(&format!("{TABLES}; CREATE TABLE visits (o BIGINT, zone INT, at TIMESTAMPTZ)")));
+        let mut exist = [false; VIEWS.len()];
+        for round in 0..40 {
+            let view = if round == 0 { Some(0) } else { rng.random_bool(0.25).then(|| rng.random_range(1..VIEWS.len())) };
+            let visits = Vec::from_iter((0..if round < 32 { 200 } else { 0 }).map(|_| {
+                let seconds_late = if rng.random_bool(0.9) { 0 } else { rng.random_range(-10..90) };
+                [rng.random_range(0..10 * round + 9), rng.random_range(0..round + 2), 1_000_000 * seconds_late]
+            }));
+            for local in &mut both {
+                write_some(local, seed, round + 2);
+                let visit = |&[order, zone, late]: &[i64; 3]| [order, zone, local.time().0 - late];
+                local.send("visits", Insert, &Vec::from_iter(visits.iter().map(visit)));
+                match view {
+                    Some(at) if exist[at] => local.define(&format!("DROP MATERIALIZED VIEW v{at}")),
+                    Some(at) => local.define(&format!(
+                        "CREATE MATERIALIZED VIEW v{at} AS SELECT {} WHERE v.at > now() - INTERVAL '55 seconds' GROUP BY 1",
+                        VIEWS[at]
+                    )),
+                    None => {}
+                }
+                local.settle();
+                local.pass_time(Duration::from_secs(10));
+                local.settle();
+            }
+            view.inspect(|at| exist[*at] ^= true);
+            let [tested, control] = &mut both;
+            match rng.random_range(0..16) {
+                0 => tested.rebalance(rng.random_range(1..4)),
+                1 => tested.crash(rng.random_range(1..4)),
+                2 => tested.roll_back(),
+                3..7 => tested.checkpoint(),
+                _ => {}
+            }
+            for name in (0..VIEWS.len()).filter(|at| exist[*at]).map(|at| format!("v{at}")) {
+                assert_eq!(tested.select(&name), control.select(&name), "{name} in round {round} of seed {seed}");
+            }
+        }
+
+        // No shard follows any row now, so no kernel hears of an edit.
+        let (local, is_dimension) = (&mut both[0], |task: &Task| matches!(task, Task::Dimension(_)));
+        let mut emitted = |edits: fn(&mut Local)| {
+            let rows_out = |local: &mut Local| traffic(local, is_dimension).iter().map(|it| it.1).sum::<u64>();
+            let before = rows_out(local);
+            edits(local);
+            local.settle();
+            rows_out(local) - before
+        };
+        let edit_all = |local: &mut Local| {
+            ["orders", "zones"].into_iter().for_each(|it| local.send(it, Insert, &Vec::from_iter((0..400).map(|id| [id, 9, 9]))));
+        };
+        assert_eq!(emitted(edit_all), 0, "seed {seed}");
+    }
+}
+
 #[test]
 fn only_a_long_epoch_has_all_members_run_the_readers() {
     let mut local = with_strategy(Local::new(8, 0), Strategy::AlwaysKernel);

@@ -146,6 +146,46 @@ fn replays_give_the_answers_of_ordinary_joins() {
     }
 }
 
+/// Each view has a filter of its own on the facts, so a cell may have rows for some views and none for others.
+#[test]
+fn many_sums_by_one_key_share_their_cells_and_store_no_facts() {
+    const FILTERS: [&str; 6] = ["true", "x > 7", "x = 3 AND z.a < 3", "f > 8", "rider IS NULL", "at % 50 = 0 AND c.b <> 1"];
+    const SUMS: [&str; 7] =
+        ["count(*)", "sum(x)", "avg(f)", "min(x)", "sum(z.a)", "count(*) FILTER (WHERE c.a = 1)", "sum(f) FILTER (WHERE x < 4)"];
+    for seed in 0..8 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut both = [Local::new(2, seed), with_strategy(Local::new(1, 0), Strategy::AlwaysKernel)];
+        let queries = Vec::from_iter((0..9).map(|at| {
+            let (group, sum) = (["z.a", "c.a", "z.a > 1"].choose(&mut rng).unwrap(), SUMS.choose(&mut rng).unwrap());
+            let filter = FILTERS[(at + 1) % FILTERS.len()];
+            format!("SELECT {group} AS g, {sum} AS n FROM {JOINS} WHERE {filter} GROUP BY 1")
+        }));
+        both.iter_mut().for_each(|local| {
+            local.define(&format!("{TABLES}; CREATE TABLE pings (id INT, zone INT, rider INT, at INT, x INT, f FLOAT8)"))
+        });
+        for round in 0..12 {
+            let created = queries.len().min(round + 1);
+            for local in &mut both {
+                write_some(local, seed, round as i64);
+                queries.get(round).inspect(|query| local.define(&format!("CREATE MATERIALIZED VIEW v{round} AS {query}")));
+                local.settle();
+            }
+            for (view, query) in queries[..created].iter().enumerate() {
+                let [tested, control] = both.each_mut().map(|it| it.rows(Source::View(it.view(&format!("v{view}")))).unwrap());
+                assert_eq!(tested, control, "round {round} of seed {seed}: {query}");
+            }
+        }
+        let [tested, _] = &mut both;
+        let ping = |id| Vec::from_iter([id, 0, 0, 0, 3].map(Value::Int).into_iter().chain([Value::Null]));
+        tested.write(tested.table("pings"), Insert, &Vec::from_iter((0..5000).map(ping)));
+        tested.settle();
+        let before = kernel_rows(tested);
+        tested.insert("zones", &[[0, 1, 7]]);
+        tested.settle();
+        assert_eq!(kernel_rows(tested) - before, 2, "seed {seed}");
+    }
+}
+
 /// One member fills many shards, so in tiny steps some of them have an edit while others still lack it.
 #[test]
 fn no_shard_is_joined_to_the_copies_of_one_that_is_ahead() {

@@ -6,6 +6,7 @@
 
 mod directory;
 mod fills;
+mod leases;
 mod uncovered;
 
 use arrow::array::ArrayRef;
@@ -18,6 +19,7 @@ use freshet_rowstore::{BLOCK_ROWS_MAX, Block, Blocks, Rows, StoredRow, decode};
 use freshet_state::{Key, Tables};
 
 use self::fills::{Fill, Filler};
+use self::leases::{Expiring, Lease};
 use crate::batches::take_batch;
 use crate::keys::KeyProgram;
 use crate::message::{Audience, FactChange, Messages, Request, tag};
@@ -34,6 +36,9 @@ const COPY_BYTES: u64 = 64;
 const DEALT_ROWS: Size = Size::new(1024);
 /// So many facts are placed at once, and those that are appended become one block at most.
 const BLOCK_ROWS: Size = Size::new(BLOCK_ROWS_MAX);
+
+/// So many facts of a block show which key to order it by. A smaller block is one page anyway.
+const SAMPLED_ROWS: Size = Size::new(256);
 
 /// A lane that gets any facts in an epoch runs all readers of the kernel, which costs as much as this many facts do. So a
 /// short epoch's appended facts go to only so many lanes that each gets about this many.
@@ -56,6 +61,10 @@ pub struct Facts {
     /// For each path, its number in the state. It is known from the first call on.
     numbers: Option<Vec<u64>>,
     open: Option<Vnode>,
+    /// The lease that takes new blocks.
+    lease: Option<Lease>,
+    /// Whether all shards are known to be in line with the plan.
+    is_adapted: bool,
 }
 
 struct Expiry {
@@ -94,13 +103,15 @@ impl Facts {
             dealt_runs: 0,
             numbers: None,
             open: None,
+            lease: None,
+            is_adapted: false,
             shape,
         }
     }
 
-    /// Those of facts that are added to a shard.
+    /// Those of facts that are added to a shard, unless they expire.
     fn references(&self, fill: &Fill) -> References {
-        match (&self.identity, self.expiry.is_some() || fill.is_trimmed) {
+        match (&self.identity, fill.is_trimmed) {
             (Some(_), _) => References::OfEachFact,
             (None, true) => References::OfBlock(1),
             (None, false) => References::ForGood,
@@ -143,8 +154,7 @@ impl Facts {
         vnodes.iter_mut().zip(few.iter().flatten().cycle()).for_each(|(vnode, one)| *vnode = *one);
         let among_few = |vnode: Vnode| few.as_ref().map_or(vnode, |few| few[vnode.index() % few.len()]);
         if let Some(distinct) = distinct {
-            let (mut sizes, mut targets) = (vec![0; distinct.shards.len()], vec![None; distinct.shards.len()]);
-            distinct.of_row.iter().for_each(|key| sizes[*key as usize] += 1);
+            let (sizes, mut targets) = (distinct.sizes(), vec![None; distinct.shards.len()]);
             let size_max = 3 + batch.len() / (8 * few.as_ref().map_or(outbox.all_lanes(), Vec::len));
             let cold = distinct.valid().filter(|(at, ..)| sizes[*at] <= size_max);
             cold.for_each(|(at, _, key)| targets[at] = Some(among_few(vnode_of(key))));
@@ -211,6 +221,7 @@ impl Facts {
         let fill = Fill::of(&tables.map(slot::FILLS), shard);
         match self.first_epoch.filter(|first| fill.covered_until < first.0) {
             Some(first) => self.trim(tables, (shard, fill), first, change, out),
+            None if self.expiry.is_some() => self.adapt_leases(tables, shard, change, out),
             None => self.request_new_paths(tables, shard, change, self.references(&fill), out),
         }
     }
@@ -301,21 +312,26 @@ impl Facts {
         while start < rows.len() {
             let shard = filler.open_shard();
             let (before, mut len, mut weight) = (*filler.fill(shard), 0, 0);
+            let next = &rows[start..rows.len().min(start + BLOCK_ROWS.get())];
+            let fitting = Block::fitting(next);
+            let clustered = self.clustered(&next[..fitting]);
             messages.add(shard, out, |bytes| {
                 bytes.push(tag::BLOCK);
                 let first_byte = bytes.len();
-                let end = rows.len().min(start + BLOCK_ROWS.get());
-                len = Block::write(before.blocks, time, &self.shape.fact_types, &rows[start..end], bytes);
+                len = Block::write(before.blocks, time, &self.shape.fact_types, &clustered, bytes);
+                assert_eq!(len, fitting, "they fit in any order");
                 weight = (bytes.len() - first_byte + len * INDEXED_FACT_BYTES) as u64;
             })?;
             let block = &Rows::Plain(rows[start..start + len].to_vec());
             start += len;
-            let new_copies =
-                self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(&before), out)?;
-            if let Some(last) = terms.get(start - 1) {
-                let entry = [*last, before.blocks, weight].map(u64::to_be_bytes);
-                tables.index(slot::EXPIRING).append(Key::new(shard, &[]), entry.as_flattened(), 1);
-            }
+            let new_copies = if let Some(&term) = terms.get(start - 1) {
+                let lease = Some(self.join_lease(tables, (shard, before.blocks), block, out)?);
+                let entry = Expiring { term, block: before.blocks, weight, lease };
+                tables.index(slot::EXPIRING).append(Key::new(shard, &[]), &entry.bytes(), 1);
+                0
+            } else {
+                self.request(tables, self.shape.roots(), (&vec![shard; len], block), self.references(&before), out)?
+            };
             let last = self.first_epoch.map_or(0, |_| self.last_epoch(block));
             let covered_until = if before.blocks == 0 { last } else { last.min(before.covered_until) };
             *filler.fill(shard) = Fill { blocks: before.blocks + 1, covered_until, ..before };
@@ -323,6 +339,26 @@ impl Facts {
         }
         self.open = filler.finish();
         messages.flush(out)
+    }
+
+    /// A block's facts in the order of the key that has the fewest values. An edit on that path replays the most facts, and then
+    /// finds them in few pages. So does one of a row that neighbouring keys refer to, such as a region's.
+    fn clustered<'a>(&self, rows: &[StoredRow<'a>]) -> Vec<StoredRow<'a>> {
+        let keyed = self.shape.roots().filter(|path| self.shape.paths[*path].window.is_none());
+        let decoded = |rows: &[StoredRow], key: &KeyProgram| {
+            let bytes = rows.iter().map(|row| row.bytes).collect();
+            let columns = decode(&self.shape.fact_types, bytes, |column| key.columns.contains(&column));
+            key.distinct(&columns, &vec![Vnode::SHARED; rows.len()])
+        };
+        let Some(sample) = rows.get(..SAMPLED_ROWS.get()) else { return rows.to_vec() };
+        // A key that is mostly NULL has few values, and yet few facts for each.
+        let pairs = |path: &usize| {
+            let distinct = decoded(sample, &self.keys[*path]);
+            let sizes = distinct.sizes();
+            distinct.valid().map(|(at, ..)| sizes[at] * (sizes[at] - 1)).sum::<usize>()
+        };
+        let Some(path) = keyed.max_by_key(pairs) else { return rows.to_vec() };
+        decoded(rows, &self.keys[path]).order().into_iter().map(|row| rows[row as usize]).collect()
     }
 
     /// The facts whose terms have lesser ordinals have expired.
@@ -336,25 +372,23 @@ impl Facts {
         bounds.iter().map(|bound| ordinal(bound).unwrap_or(0)).min().unwrap_or(0)
     }
 
-    fn forget_expired(&self, context: &Context, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (tables, horizon) = (context.tables, self.horizon(context).to_be_bytes());
+    fn forget_expired(&mut self, context: &Context, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (tables, horizon) = (context.tables, self.horizon(context));
         let (mut expiring, mut filler) = (tables.index(slot::EXPIRING), self.filler(tables));
         let (blocks, mut messages) = (Blocks(tables.map(slot::PAGES)), Messages::new(0, Audience::Kernel));
         'shards: for shard in expiring.vnodes() {
             let key = Key::new(shard, &[]);
-            let due = expiring.rows(key).iter().map(|(entry, _)| entry).take_while(|entry| entry[..8] < horizon[..]);
-            for entry in due.map(<[u8]>::to_vec).collect::<Vec<_>>() {
-                let [block, weight] = [1, 2].map(|at| u64::from_be_bytes(entry.as_chunks().0[at]));
+            let entries = expiring.rows(key).iter().map(|(entry, _)| Expiring::read(entry));
+            for entry @ Expiring { block, weight, lease, .. } in Vec::from_iter(entries.take_while(|it| it.term < horizon)) {
                 let (_, rows) = blocks.rows(shard, block);
                 if rows.is_empty() {
                     // The kernel has not come to the epoch that stores it.
                     continue;
                 }
                 out.has_read(rows.len(), rows.bytes());
-                let facts = (&vec![shard; rows.len()][..], &rows);
-                self.request(tables, self.shape.roots(), facts, References::OfBlock(-1), out)?;
+                self.leave_lease(tables, (shard, &rows), lease, out)?;
                 messages.forget(shard, block, out)?;
-                expiring.discard(key, &entry, 1);
+                expiring.discard(key, &entry.bytes(), 1);
                 filler.add(shard, -(weight as i64));
                 if !out.has_fuel() {
                     // The rest can wait for a later call.
@@ -390,7 +424,9 @@ impl Operator for Facts {
         if self.identity.is_some() {
             return self.receive_changes(context.tables, records, out);
         }
-        if self.expiry.is_some() {
+        // An edit may yet replay a block in the epoch in which it goes, so it must first get the copies of new paths.
+        self.is_adapted |= !out.has_backlog();
+        if self.expiry.is_some() && self.is_adapted {
             self.forget_expired(context, out)?;
         }
         self.append(context, records, out)

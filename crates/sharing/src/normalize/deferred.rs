@@ -3,6 +3,7 @@
 //!
 //! The price is that every cell which changes in an epoch passes through a join. So it is done only where an append-only
 //! table has just a few aggregates with lookups. Its facts then need not be stored at all, as they would in a kernel.
+//! More of them may share [their cells](SharedCells), if they look up only one key.
 //!
 //! Only what gives exactly the same answer and the same errors either way is split: nothing that is evaluated before the
 //! deferred lookups can fail, and no sum is rounded or can overflow before the end.
@@ -15,9 +16,9 @@ use freshet_scalar::{Stages, can_fail, can_overflow};
 use indexmap::IndexSet;
 
 use super::Normalizer;
-use crate::crowds::Rewrite;
-use crate::predicates::{conjuncts, or_null};
-use crate::sources::{Conjuncts, Name, Rows, Source, columns_of};
+use crate::crowds::{SharedCells, Rewrite};
+use crate::predicates::{conjuncts, implied, or_null};
+use crate::sources::{Conjuncts, Name, Rows, Source, columns_of, fingerprint};
 
 /// The second stage of an aggregate.
 pub(super) struct Staged {
@@ -46,15 +47,21 @@ struct Cut {
     results: Vec<Expr>,
     /// The keys of each deferred lookup, over the cells.
     keys: Vec<Vec<JoinKey>>,
+    /// If the cells are shared, their name, and what they are with this aggregate.
+    shared: Option<(Fingerprint, SharedCells)>,
 }
 
 impl Normalizer<'_> {
     /// Adds the first stage of an aggregate without DISTINCT calls, if deferring its lookups pays.
     pub(super) fn defer_lookups(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<Staged> {
         let (aliases, cut) = self.defer_all(rows, aggregate)?;
-        let Cut { filter, first, second_filter, mut second, results, keys } = cut;
+        let Cut { filter, first, second_filter, mut second, results, keys, shared } = cut;
         let cells = self.plain_totals(Rows { source: rows.source, filter }, first);
-        self.sources.context.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
+        let crowds = &mut self.sources.context.crowds;
+        match shared {
+            Some((name, shared)) => crowds.share_cells(rows.source, name, &shared),
+            None => crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells),
+        }
         let reason =
             "few views look anything up from these rows, so they aggregate first and no kernel need store the rows";
         self.sources.reasons.insert(cells, reason.to_owned());
@@ -70,11 +77,14 @@ impl Normalizer<'_> {
     fn defer_all(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<(Vec<Fingerprint>, Cut)> {
         let lookups = self.sources.lookups_for(rows.source, &columns_of(rows.filter.iter().chain(aggregate.exprs())));
         let unfiltered = Rows { source: rows.source, filter: Conjuncts::new() };
+        let allow = |rewrite| self.sources.context.crowds.allow(rewrite, rows.source);
+        let is_shared = !allow(Rewrite::AggregateBeforeLookups);
         if lookups.is_empty()
             || self.slides(rows)
             || self.sources.is_stored(rows.source)
             || self.sources.strategy == Strategy::AlwaysKernel
-            || !self.sources.context.crowds.allow(Rewrite::AggregateBeforeLookups, rows.source)
+            // By several keys, nearly each fact might have a cell of its own.
+            || is_shared && (lookups.len() > 1 || !allow(Rewrite::ShareCells))
             || !self.sources.is_append_only(&unfiltered, [])
         {
             return None;
@@ -82,7 +92,7 @@ impl Normalizer<'_> {
         let alias = |index: usize| *self.sources.lookups.get_index(index).expect("it was just found").0;
         let mut aliases: Vec<Fingerprint> = lookups.into_iter().map(alias).collect();
         aliases.sort_unstable();
-        let cut = self.cut(rows, aggregate, &aliases)?;
+        let cut = self.cut(rows, aggregate, &aliases, is_shared)?;
         // A column that is grouped by only because it is needed after the lookups may leave one cell for each fact.
         let keys = cut.keys.iter().flatten().filter_map(|key| key.left.as_column()).collect::<Vec<_>>();
         let is_coarse = |(position, expr)| keys.contains(&position) || aggregate.group.contains(expr);
@@ -90,11 +100,11 @@ impl Normalizer<'_> {
     }
 
     /// `None` if the aggregate can't be cut before these lookups.
-    fn cut(&mut self, rows: &Rows, aggregate: &Aggregate, aliases: &[Fingerprint]) -> Option<Cut> {
+    fn cut(&mut self, rows: &Rows, aggregate: &Aggregate, aliases: &[Fingerprint], is_shared: bool) -> Option<Cut> {
         let keys: Vec<Vec<JoinKey>> = aliases.iter().map(|alias| self.sources.lookups[alias].keys.clone()).collect();
         let is_deferred = |name: Name| self.sources.looked_up(rows.source, name).is_some();
         let is_early = |expr: &Expr| !expr.columns().into_iter().any(is_deferred) && !can_fail(expr);
-        let (filter, second_filter): (Conjuncts, Conjuncts) = rows.filter.iter().cloned().partition(is_early);
+        let (mut filter, second_filter): (Conjuncts, Conjuncts) = rows.filter.iter().cloned().partition(is_early);
         if self.slides(&Rows { source: rows.source, filter: second_filter.clone() })
             || !keys.iter().flatten().all(|key| is_early(&key.left))
         {
@@ -105,7 +115,7 @@ impl Normalizer<'_> {
         let mut over_cells =
             |keys: Vec<JoinKey>| keys.into_iter().map(|key| JoinKey { left: late(&key.left), ..key }).collect();
         let keys = keys.into_iter().map(&mut over_cells).collect();
-        let second_filter = second_filter.iter().map(&mut late).collect();
+        let mut second_filter: Conjuncts = second_filter.iter().map(&mut late).collect();
         for expr in aggregate.group.iter().filter(|expr| !is_early(expr)) {
             late(expr);
         }
@@ -120,6 +130,7 @@ impl Normalizer<'_> {
             }
             let later: Vec<Expr> = later.iter().map(&mut late).collect();
             let late_arg = call.arg.as_ref().filter(|arg| !is_early(arg)).map(&mut late);
+            let early = early.into_iter().chain(filter.iter().filter(|_| is_shared).cloned()).collect::<Vec<_>>();
             parts.push((AggregateCall { filter: Expr::all(early), ..call.clone() }, later, late_arg));
         }
         // Grouping takes `-0` for `0`. That is harmless only for what is going to be grouped by anyway.
@@ -129,6 +140,13 @@ impl Normalizer<'_> {
         let second_group: Vec<Expr> =
             aggregate.group.iter().map(|expr| grouped_by(expr, &is_early, &mut group)).collect();
         let mut stages = Stages::new([group.len(), second_group.len()]);
+        let name = is_shared.then(|| fingerprint(&(rows.source, Vec::from_iter(&group))));
+        let mut shared = name.map(|name| self.sources.context.crowds.cells(name)).unwrap_or_default();
+        stages.calls[0] = shared.calls;
+        if is_shared && !filter.is_empty() {
+            // A cell may have only the rows of other views.
+            second_filter.insert(stages.has_rows(Expr::all(Vec::from_iter(filter.iter().cloned()))));
+        }
         let stage = |(call, filter, arg): (AggregateCall, Vec<Expr>, Option<Expr>)| match arg {
             Some(_) if can_overflow(&call) => None,
             Some(arg) => stages.add_late(&call, arg, filter),
@@ -140,7 +158,13 @@ impl Normalizer<'_> {
         let infallible = |result: Expr| if can_fail(&result) { or_null(result) } else { result };
         let results = results.into_iter().map(infallible).collect();
         let [first, second] = stages.calls;
+        shared.calls = first.clone();
+        if is_shared {
+            shared.filters.insert(filter);
+            filter = implied(&shared.filters);
+        }
         Some(Cut {
+            shared: name.map(|name| (name, shared)),
             filter,
             first: Aggregate { group: group.into_iter().collect(), calls: first },
             second_filter,
