@@ -71,6 +71,7 @@ nav:
       - docs/reference/sinks.md
       - docs/reference/limits.md
       - docs/reference/compatibility.md
+      - docs/reference/known-issues.md
       - docs/reference/glossary.md
   - Explanation:
       - docs/explanation/how-it-works.md
@@ -89,6 +90,7 @@ nav:
       - docs/explanation/scale.md
       - docs/explanation/nexmark.md
       - docs/explanation/verification.md
+      - docs/explanation/alternatives.md
   - The project:
       - ARCHITECTURE.md
       - CONTRIBUTING.md

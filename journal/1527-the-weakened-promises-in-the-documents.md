@@ -5,7 +5,7 @@
 | Promise | What the documents say now |
 | --- | --- |
 | P10, P26, P31, P54, P56, P65, P77 | The promise, without the old exception. |
-| P18, P29, P30 | The promise. Where it does not hold yet, [the known issues](../README.md#known-issues) say so. |
+| P18, P29, P30 | The promise. Where it does not hold yet, [the known issues](../docs/reference/known-issues.md) say so. |
 | P17 | The promise, for views. A live query that costs its gateway too much is stopped, and gets an `end`. |
 | P57 | A flood and a cancelled replan stop nothing. One exception was still described as design: a runaway halves the limit of the other views in its epoch. |
 | P66 | The promise. Only a `SUBSCRIBE` whose columns change must be run again, since PostgreSQL's protocol can't change a result's columns ([1500](1500-a-query-that-no-longer-fits-is-in-error.md)). |

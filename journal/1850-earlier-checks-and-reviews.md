@@ -62,7 +62,7 @@ The load is the machine's load average, on 32 cores that were shared with other 
 | `emptied`, `libraries`, `rolling`, `tls` | 2705 | `953b7d7` | up to 51 | All passed. |
 | `skew`, `slow_worker` | 2701 | `953b7d7` | up to 73 | `skew` passed, after its fix. `slow_worker` missed a time limit, which was not judged. |
 
-These promises were broken. Each has a case in `audit/cases/promises.py`, and [the known issues](../README.md#known-issues) name those that are still open.
+These promises were broken. Each has a case in `audit/cases/promises.py`, and [the known issues](../docs/reference/known-issues.md) name those that are still open.
 
 | Promise | What happened | Case | Afterwards |
 | --- | --- | --- | --- |

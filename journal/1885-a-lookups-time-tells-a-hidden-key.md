@@ -10,4 +10,4 @@ So a reader can test guesses about any column of the key or of an index.
 **Why it stands.** An attempt was built later, and [2040](2040-a-scan-hides-the-key-and-refuses-lookups.md) says how it failed. The simple fix is to use no reader's condition before the policy. That turns her lookups into scans, and breaks the promise that a key or an index makes a query cheap.
 To keep both, an index would have to hold only what one reader may see, or each reply would have to wait for a fixed time that exceeds the slowest lookup. The first is a new mechanism, since a policy can be any expression over the reader's claims. The second needs a bound that does not exist.
 
-**Test.** The case compares the least of seven times. As one of [the known issues](../README.md#known-issues), it is expected to stand, and fails nothing if it does not.
+**Test.** The case compares the least of seven times. As one of [the known issues](../docs/reference/known-issues.md), it is expected to stand, and fails nothing if it does not.

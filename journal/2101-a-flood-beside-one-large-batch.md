@@ -1,6 +1,6 @@
 # 2101: A flood beside one large batch stops a view
 
-Cases: `workers.large_batch_stops_flooded_view_that_spins_in_several_stages`, which is fixed, and `workers.large_batch_stops_flooded_view`, which is [a known issue](../README.md#known-issues). [1798](1798-a-flood-among-large-cheap-batches.md) had suspected the first.
+Cases: `workers.large_batch_stops_flooded_view_that_spins_in_several_stages`, which is fixed, and `workers.large_batch_stops_flooded_view`, which is [a known issue](../docs/reference/known-issues.md). [1798](1798-a-flood-among-large-cheap-batches.md) had suspected the first.
 
 **How it showed.** Twelve batches of 64 costly rows met one of 20,000 rows that the view filters out. With real processes, three kinds of view were stopped, and none of them was without the large batch. That breaks P57.
 

@@ -27,6 +27,6 @@ For [2101](2101-a-flood-beside-one-large-batch.md), a view over a retention took
 | in four branches of a `UNION ALL` | stopped after 22 s | stopped after 28 s |
 | below and above an aggregate | not stopped in 90 s | the same |
 
-The fix costs what its page says. But the pool waited for all that time in both builds, which breaks P58. That is now [a known issue](../README.md#known-issues), with the case `caveats.spinner_among_cheap_batches_holds_up_its_pool`.
+The fix costs what its page says. But the pool waited for all that time in both builds, which breaks P58. That is now [a known issue](../docs/reference/known-issues.md), with the case `caveats.spinner_among_cheap_batches_holds_up_its_pool`.
 
 The counts are the same as for a flood of twelve costly batches beside a large cheap one, which must not be stopped. So it has the cause of `large_batch_stops_flooded_view`: a step does not know which batch its rows are from. We built no fix.

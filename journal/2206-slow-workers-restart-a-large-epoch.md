@@ -11,4 +11,4 @@ The case slows three of four workers by turns, each to a fifth of its speed. An 
 
 **Why it stands.** It was found by the last check, and there was no time to try a fix. One would be to make no second move for slowness within one epoch.
 
-**Test.** As one of [the known issues](../README.md#known-issues), the case is expected to stand.
+**Test.** As one of [the known issues](../docs/reference/known-issues.md), the case is expected to stand.

@@ -1,6 +1,6 @@
 # 2281: Three suspicions are bugs
 
-[The page on verification](../docs/explanation/verification.md) listed three bugs as suspected. All three reproduce, and are now [known issues](../README.md#known-issues) with cases in `audit/cases/caveats.py`.
+[The page on verification](../docs/explanation/verification.md) listed three bugs as suspected. All three reproduce, and are now [known issues](../docs/reference/known-issues.md) with cases in `audit/cases/caveats.py`.
 None loses a row or gives a wrong answer. No case's control stands.
 
 ## `spinner_on_swapped_memory_holds_up_its_pool`

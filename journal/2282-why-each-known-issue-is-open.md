@@ -1,6 +1,6 @@
 # 2282: Why each known issue is open
 
-This page says for each of [the known issues](../README.md#known-issues) whether an attempt to fix it failed, no fix is possible, or there was no time. The linked pages have the details.
+This page says for each of [the known issues](../docs/reference/known-issues.md) whether an attempt to fix it failed, no fix is possible, or there was no time. The linked pages have the details.
 Where one of them only says that nothing was built, the reason was a lack of time.
 
 ## An attempt failed

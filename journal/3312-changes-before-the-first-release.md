@@ -4,7 +4,7 @@ This was the changelog of `ee39a249`. It compares builds that were never release
 
 ## The corrections since c444caf
 
-Each bug has a page in [the journal](README.md), from 0500 on, with its cause and what its fix cost. The bugs that remain are [the known issues](../README.md#known-issues).
+Each bug has a page in [the journal](README.md), from 0500 on, with its cause and what its fix cost. The bugs that remain are [the known issues](../docs/reference/known-issues.md).
 
 ### Formats
 - The log and the ledger record which workers were asked to drain, so that the order is repeated if it was lost.

@@ -2,7 +2,7 @@
 
 **The problem.** The open bugs were on two pages. And several guides gave a miss as a condition of their promise, so those misses were on neither.
 
-**The decision.** [The README](../README.md#known-issues) has every open bug, and each line names its test or says that it has none. The same 32 cases were open before and after the move.
+**The decision.** [The README](../docs/reference/known-issues.md) has every open bug, and each line names its test or says that it has none. The same 32 cases were open before and after the move.
 A line went to [the limits](../docs/reference/limits.md#costs-that-grow) only if no promise covers it. Lateness for lack of capacity stayed, since P36 and P37 cover it.
 
 **The misses that only a guide had.** The manual states each promise, and these are known issues. None was mended or run here.

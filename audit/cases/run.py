@@ -40,9 +40,10 @@ class Case:
 
 
 def known_issues() -> set[str]:
-    """The names in the README's section of known issues."""
+    """The names in the README's section of known issues, and on the page of the others."""
     readme = (HERE.parents[1] / "README.md").read_text()
-    return set(re.findall(r"`(\w+)`", readme.partition("\n## Known issues")[2].partition("\n## ")[0]))
+    others = (HERE.parents[1] / "docs/reference/known-issues.md").read_text()
+    return set(re.findall(r"`(\w+)`", readme.partition("\n## Known issues")[2].partition("\n## ")[0] + others))
 
 
 def listed() -> list[Case]:
