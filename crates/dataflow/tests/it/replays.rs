@@ -168,13 +168,17 @@ fn no_shard_is_joined_to_the_copies_of_one_that_is_ahead() {
 
 /// How many rows the kernels have emitted in this generation.
 fn kernel_rows(local: &mut Local) -> u64 {
+    rows_out(local, |task| matches!(task, Task::Kernel(_)))
+}
+
+pub fn rows_out(local: &mut Local, is_wanted: fn(&Task) -> bool) -> u64 {
     let nodes = local.catalog().graph.nodes.clone();
     let profiles = local.engines().flat_map(|engine| match engine.answer(&Question::Profile { epoch: Epoch(0) }) {
         Reply::Profile(profiles) => profiles,
         other => panic!("{other:?}"),
     });
-    let is_kernel = |node| nodes.get(&NodeId(node)).is_some_and(|node| matches!(node.task, Task::Kernel(_)));
-    profiles.filter(|profile| is_kernel(profile.node)).map(|profile| profile.rows_out).sum()
+    let is_wanted = |node| nodes.get(&NodeId(node)).is_some_and(|node| is_wanted(&node.task));
+    profiles.filter(|profile| is_wanted(profile.node)).map(|profile| profile.rows_out).sum()
 }
 
 #[test]
