@@ -253,6 +253,39 @@ def read_of_forked_view_awaits_dead_pool():
 
 
 @bug
+def read_of_dropped_view_awaits_dead_pool():
+    """The same, but the view is dropped while the query waits. The living pool says so, and the query goes on waiting."""
+    with Cluster(workers=1) as c, ThreadPoolExecutor() as threads:
+        add_pools(c)
+        c.run("CREATE TABLE t (id INT PRIMARY KEY)")
+        c.run("".join(f"CREATE MATERIALIZED VIEW {name} WITH (pool = 'a, b') AS TABLE t;" for name in ("v", "other")))
+        CONTROL or c.kill("a1")
+        c.pause("b1")
+        c.run("INSERT INTO t VALUES (1)")
+        query = threads.submit(c.sql, "SELECT count(*) FROM v", timeout=40)
+        time.sleep(0.3)
+        drop = threads.submit(c.run, "DROP MATERIALIZED VIEW v")
+        time.sleep(0.3)
+        c.wake("b1")
+        drop.result()
+        status, reply = query.result()
+        return status == 0, f"the query got {status}: {reply}"
+
+
+@bug
+def explain_analyze_awaits_dead_pool():
+    """`EXPLAIN ANALYZE` asks only the first of a view's pools, and never ends while that one is dead."""
+    with Cluster(workers=1) as c:
+        add_pools(c)
+        c.run("CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW v WITH (pool = 'a, b') AS SELECT count(*) FROM t")
+        CONTROL or c.kill("a1")
+        c.run("INSERT INTO t SELECT generate_series(1, 123)")
+        assert c.run("TABLE v") == [[123]]
+        status, reply = c.sql("EXPLAIN ANALYZE MATERIALIZED VIEW v")
+        return "123" not in json.dumps(reply.get("rows")), f"it got {status}: {reply}"
+
+
+@bug
 def discarded_replay_keeps_its_fork():
     """A sink that is told to give up its replay goes on, and the fork for which the log was kept is closed."""
     with Http() as hook, Cluster(workers=1) as c:

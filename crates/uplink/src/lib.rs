@@ -30,8 +30,9 @@ use freshet_protocol::gateway::{
     Batch, BuildChanges, CatalogChange, CaughtUp, Keys, Lock, LockId, Problems, Request, Retained, RunnerId, Sealed,
     TableRules, TeamRules, Ticket, Verdict, Write, WriterId,
 };
-use freshet_protocol::results::{Answer, Question, Reply, Shortfall, Source};
+use freshet_protocol::results::{Answer, Failure, Question, Reply, Shortfall, Source};
 use freshet_protocol::row_filters::{FilterUse, RowFilterId};
+use freshet_protocol::stop::DROPPED;
 use freshet_protocol::team::{Replica, Twin};
 use freshet_protocol::{
     CatalogVersion, Epoch, Extent, Generation, Kind, Name, Rank, TableId, TeamId, Timestamp, Vnode,
@@ -92,6 +93,12 @@ pub struct Answers {
 impl Answers {
     fn shortfall(&self) -> Shortfall {
         self.answers.iter().map(|answer| answer.reply.shortfall()).max().unwrap_or(Shortfall::Nothing)
+    }
+
+    /// Whether the view has left the team, for another one or for good.
+    fn has_left(&self) -> bool {
+        let is_departure = |failure: &Failure| failure.is_elsewhere() || *failure.code == *DROPPED;
+        self.answers.iter().any(|it| matches!(&it.reply, Reply::Contents { failure: Some(it), .. } if is_departure(it)))
     }
 }
 
@@ -436,14 +443,14 @@ impl Uplink {
         }
         let mut lacking: Vec<(Shortfall, (TeamId, Answers))> = Vec::new();
         loop {
-            let has_said = |shortfall| lacking.iter().any(|(said, _)| *said == shortfall);
-            // The view may have left for a team that was not asked. The caller finds that one when it begins again.
-            let may_have_left = is_for_rows && has_said(Shortfall::Elsewhere);
+            let is_too_old = lacking.iter().any(|(shortfall, _)| *shortfall == Shortfall::TooOld);
+            // If the view has left for a team that was not asked, the caller finds that one when it begins again.
+            let may_have_left = lacking.iter().any(|(_, (_, answers))| answers.has_left());
             let awaited = || teams.iter().filter(|team| lacking.iter().all(|(_, (it, _))| it != **team));
             let are_unable = |cluster: &Cluster| !awaited().any(|team| cluster.can_answer(team, question.epoch()));
             // The caller can also do without what is too old. Neither is worth waiting for a team that may be dead.
             let given_up = async {
-                if !has_said(Shortfall::TooOld) {
+                if !is_too_old {
                     self.until(|cluster| (may_have_left && are_unable(cluster)).then_some(())).await;
                 }
                 sleep(TOO_OLD_WAIT_MAX).await;

@@ -3,30 +3,31 @@
 use std::collections::BTreeMap;
 
 use freshet_bounds::StateBounds;
-use freshet_plan::{Catalog, NodeId};
+use freshet_plan::{Catalog, NodeId, TeamCatalog};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::{Epoch, ViewId};
 
-use crate::Gateway;
+use super::select::patiently;
+use crate::{Gateway, Result};
 
 impl Gateway {
-    /// If the view is in several teams, the figures are those of the first.
-    pub(super) async fn analyze_view(&self, catalog: &Catalog, view: ViewId, epoch: Epoch) -> String {
-        let team = catalog.serving_replicas(view).into_iter().map(|replica| replica.team).take(1);
+    /// If the view is in several teams, the figures are those of the one that answers first.
+    pub(super) async fn analyze_view(&self, catalog: &Catalog, view: ViewId, epoch: Epoch) -> Result<String> {
+        let teams = self.uplink.among(catalog.serving_replicas(view).into_iter().map(|replica| replica.team));
+        let (team, answers) = patiently("the view's workers", teams.ask_whoever(Question::Profile { epoch })).await?;
         let mut profiles: BTreeMap<NodeId, OperatorProfile> = BTreeMap::new();
-        for answer in self.uplink.among(team).ask(Question::Profile { epoch }).await.answers {
+        for answer in answers.answers {
             let Reply::Profile(shares) = answer.reply else { continue };
             for share in &shares {
                 profiles.entry(NodeId(share.node)).or_default().add(share);
             }
         }
-        explain_view(catalog, view, &profiles)
+        Ok(explain_view(&catalog.clone().into_team(&team), view, &profiles))
     }
 }
 
 /// The view's operators, and then what bounds their state.
-pub(super) fn explain_view(catalog: &Catalog, view: ViewId, profiles: &BTreeMap<NodeId, OperatorProfile>) -> String {
-    let team = catalog.as_computed(view);
-    let state = StateBounds::new(&team, &team.graph).of(view).map(|state| state.to_string());
-    freshet_sharing::explain_with(&team, view, freshet_sql::describe_operator, profiles) + &state.unwrap_or_default()
+pub(super) fn explain_view(team: &TeamCatalog, view: ViewId, profiles: &BTreeMap<NodeId, OperatorProfile>) -> String {
+    let state = StateBounds::new(team, &team.graph).of(view).map(|state| state.to_string());
+    freshet_sharing::explain_with(team, view, freshet_sql::describe_operator, profiles) + &state.unwrap_or_default()
 }

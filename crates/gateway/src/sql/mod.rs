@@ -462,10 +462,11 @@ impl Session {
             }
             Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),
             Command::Explain(Explain::View(view)) => {
-                Rows::of_text(epoch, "QUERY PLAN", &explain::explain_view(&version.catalog, view, &Default::default()))
+                let text = explain::explain_view(&version.catalog.as_computed(view), view, &Default::default());
+                Rows::of_text(epoch, "QUERY PLAN", &text)
             }
             Command::Explain(Explain::Analysis(view)) => {
-                let text = gateway.analyze_view(&version.catalog, view, epoch).await;
+                let text = gateway.analyze_view(&version.catalog, view, epoch).await?;
                 Rows::of_text(epoch, "QUERY PLAN", &text)
             }
             Command::ShowSinks => {
