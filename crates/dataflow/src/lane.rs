@@ -413,9 +413,8 @@ impl Lane {
     /// From now on, state that would take the lane past `budget` bytes goes to sorted runs. The views' recent changes
     /// may take `history_bytes` of that.
     pub fn spill_beyond(&mut self, budget: u64, history_bytes: u64, reader: Arc<dyn RunReader>) {
-        self.history.disk = Some(Arc::clone(&reader));
+        self.history.spill_beyond(history_bytes as usize, Arc::clone(&reader));
         self.state.spill_beyond(budget, Arc::new(CountingReader { reader }));
-        self.history.bytes_max = Some(history_bytes as usize);
     }
 
     pub fn forget(&mut self, before: Step) {

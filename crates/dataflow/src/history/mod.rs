@@ -31,7 +31,7 @@ const AGE_MIN: Duration = Duration::from_secs(1);
 /// For one view. Its changes may all be in one vnode, so each lane may keep this much. Past it the oldest epochs go early,
 /// though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
-/// The archives may take one in so many of the bytes of [`History::bytes_max`], beyond it, to know where their pieces are.
+/// The archives may take one in so many of the bytes of [`History::spill_beyond`], beyond them, to know where their pieces are.
 const ARCHIVES_SHARE: usize = 4;
 /// A gateway asks again every second for as long as it needs an epoch's changes.
 const RESERVATION: Duration = Duration::from_secs(10);
@@ -65,7 +65,9 @@ pub struct History {
     /// For all views together. Past it the views with the most lose their oldest epochs, down to [`AGE_MIN`].
     pub bytes_max: Option<usize>,
     /// Where those epochs go.
-    pub disk: Option<Arc<dyn RunReader>>,
+    disk: Option<Arc<dyn RunReader>>,
+    /// It does not shrink with the engine's share of the memory, since the less stays there, the more pieces there are.
+    archives_bytes_max: usize,
 }
 
 struct Reservation {
@@ -181,6 +183,11 @@ impl Log {
 }
 
 impl History {
+    /// From now on, changes that would take it past so many bytes go to the disk.
+    pub fn spill_beyond(&mut self, bytes: usize, disk: Arc<dyn RunReader>) {
+        (self.bytes_max, self.archives_bytes_max, self.disk) = (Some(bytes), bytes / ARCHIVES_SHARE, Some(disk));
+    }
+
     pub fn note_time(&mut self, epoch: Epoch, time: Timestamp) {
         let previous = self.newest.replace((epoch, time));
         let aging =
@@ -290,7 +297,7 @@ impl History {
         let fair_share = self.fair_share();
         let aged = self.times.iter().take_while(|(_, time)| now.since(*time) > AGE_MIN).last().map(|(epoch, _)| *epoch);
         let disk = self.disk.clone().filter(|disk| !disk.is_disk_full());
-        let has_room = self.archives_footprint() < self.bytes_max.unwrap_or(0) / ARCHIVES_SHARE;
+        let has_room = self.archives_footprint() < self.archives_bytes_max;
         self.views.retain(|_, log| {
             let mut archive = log.archive.take().filter(|archive| archive.reaches(log.floor) && disk.is_some());
             while let Some(&(epoch, _)) = log.epochs.front() {
@@ -404,8 +411,8 @@ mod tests {
 
     /// The owner of all vnodes, with 4 MiB of memory. In each of so many seconds it has recorded eight rows of 250 kB, in two runs.
     fn small_worker(disk: &Disk, seconds: u64) -> History {
-        let mut history =
-            History { bytes_max: Some(4 << 20), disk: Some(Arc::new(disk.clone())), ..History::default() };
+        let mut history = History::default();
+        history.spill_beyond(4 << 20, Arc::new(disk.clone()));
         history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1]);
         for second in 1..=seconds {
             let row = vec![second as u8; 250_000];
