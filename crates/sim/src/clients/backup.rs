@@ -1,5 +1,6 @@
 //! Backs the store up again and again, beside the collector and through the faults of the store.
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +18,15 @@ const SLOW_PUT: Duration = Duration::from_millis(500);
 
 /// Returns once the storm is over. Now and then it starts a new backup, which takes longer than one that it extends.
 pub async fn back_up(world: &World, mut dice: Dice) {
-    let mut backup = Store::over(Arc::new(InMemory::new()), dice.seed());
+    let mut disk = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let mut backup = Store::over(disk.clone(), dice.seed());
     while world.is_stormy() {
         sleep(dice.span(PAUSE_MAX)).await;
         if dice.chance(0.5) {
             let link =
                 ThrottleConfig { wait_put_per_call: dice.pick(&[Duration::ZERO, SLOW_PUT]), ..Default::default() };
-            backup = Store::over(Arc::new(ThrottledStore::new(InMemory::new(), link)), dice.seed());
+            disk = Arc::new(ThrottledStore::new(InMemory::new(), link));
+            backup = Store::over(disk.clone(), dice.seed());
         }
         let acknowledged = {
             let history = world.recorder.history();
@@ -31,8 +34,22 @@ pub async fn back_up(world: &World, mut dice: Dice) {
             verdicts.filter_map(|verdict| if let Verdict::Applied(epoch) = verdict { Some(*epoch) } else { None }).max()
         };
         let (config, source) = (world.scenario.coordinator("".into()), world.uplink(&mut dice).store().clone());
-        match freshet_coordinator::extend_backup(&config, &source, &backup).await {
+        // Thousands of slow writes would take longer than the cluster is given to recover.
+        let speed_up = async {
+            while world.is_stormy() {
+                sleep(SLOW_PUT).await;
+            }
+            disk.config_mut(|link| *link = ThrottleConfig::default());
+            pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = freshet_coordinator::extend_backup(&config, &source, &backup) => outcome,
+            never = speed_up => never,
+        };
+        match outcome {
             Ok(copied) => {
+                tracing::info!(?copied, "BACKED UP");
                 assert!(acknowledged <= Some(copied.epoch), "a backup of {} lacks {acknowledged:?}", copied.epoch);
                 // A copy of the backup needs every object that the backup's snapshot refers to.
                 let again = Store::over(Arc::new(InMemory::new()), dice.seed());

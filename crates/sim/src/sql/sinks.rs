@@ -13,7 +13,7 @@ use freshet_protocol::backlog::{Gap, GapCause};
 use freshet_rows::{Changes, Codec};
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::teams::CALL_VIEWS;
 use super::{Client, PATIENCE, TABLES, Tables, VIEWS, View};
@@ -21,6 +21,8 @@ use crate::world::{Dice, World};
 
 /// A slow destination takes this long for each span, so that later checkpoints overtake it.
 const SLOW_SPAN: Duration = Duration::from_secs(15);
+/// Destinations keep up from this long after the storm. Forks wait for them, and that is no part of the cluster's time to recover.
+const SLOW_AFTER_STORM: Duration = Duration::from_secs(30);
 
 /// It is in error while [`is_in_error`].
 const SHARES: View = View {
@@ -152,8 +154,14 @@ pub(super) async fn read(
     sent: &Cell<Epoch>,
 ) -> Received {
     let (mut received, is_slow, mut gave_up) = (Received::default(), dice.chance(0.3), false);
+    let mut last_stormy = Instant::now();
     while last.get().is_none_or(|last| received.upto < last) {
-        let longest = if dice.chance(0.1) { 20_000 } else { 500 };
+        if world.is_stormy() {
+            last_stormy = Instant::now();
+        }
+        let may_dawdle = last_stormy.elapsed() < SLOW_AFTER_STORM;
+        let is_slow = is_slow && may_dawdle;
+        let longest = if dice.chance(0.1) && may_dawdle { 20_000 } else { 500 };
         sleep(dice.millis(0..=longest)).await;
         let mut backlogs = Backlogs::new(&world.uplink(&mut dice), sink);
         let page_bytes = dice.pick(&[500, 5000, 1 << 20, 1 << 30]);
@@ -186,7 +194,9 @@ pub(super) async fn read(
             );
             Some((span.upto, changes, outstanding.survey))
         };
-        let outcome = timeout(PATIENCE + delay, round).await;
+        // A long span takes many round trips with any pages, and must not be given up again and again.
+        let patience = if gave_up && !world.is_stormy() { Duration::MAX } else { PATIENCE + delay };
+        let outcome = timeout(patience, round).await;
         gave_up = outcome.is_err();
         tracing::info!(sink = sink.views[0].name, %upto, backlogs.page_bytes, is_slow, gave_up, "READ");
         if let Ok(Some((upto, changes, survey))) = outcome {
