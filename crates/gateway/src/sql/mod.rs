@@ -384,7 +384,7 @@ impl Session {
             (&schema.stored, schema.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
         let (reader, sql) = (grant.clone(), running.statement().get().map_or("", Statement::sql));
-        let known = std::mem::take(recursions);
+        let known = std::mem::take(recursions).rewound();
         let bind = move |environment: &Environment| {
             environment.recursions.replace(Some(known));
             let (mut command, named) = environment.bind_with_reads(catalog.catalog(), &statement, &parameters)?;

@@ -44,6 +44,28 @@ async fn a_recursion_reads_tables_with_its_readers_rights() {
     link.gets(&totals, "54001").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_recursions_of_one_statement_are_kept_apart() {
+    let scene = Scene::start(
+        "CREATE TABLE legs (a INT, b INT); INSERT INTO legs VALUES (1, 2), (1, 3), (2, 4), (3, 4), (4, 5)",
+    )
+    .await;
+    let link = scene.administrator().await;
+    let count = |union: &str| {
+        format!(
+            "(WITH RECURSIVE r (n) AS (SELECT 1 {union} SELECT b FROM r JOIN legs ON a = n) SELECT count(*) FROM r)"
+        )
+    };
+    link.gets(&format!("SELECT {}, {}, {}", count("UNION"), count("UNION ALL"), count("UNION")), "5,7,5").await;
+
+    // The second would fail, or never end, if the first had no rows.
+    let reached = "WITH RECURSIVE r (n) AS (SELECT min(a) FROM legs UNION SELECT b FROM r JOIN legs ON a = n)";
+    let shares = "s (m) AS (SELECT 100 / count(*) FROM r UNION ALL SELECT m + 1 FROM s WHERE m < 22)";
+    link.gets(&format!("{reached}, {shares} TABLE s"), "20 21 22").await;
+    let until = "s (m) AS (SELECT 1 UNION ALL SELECT m + 1 FROM s WHERE m NOT IN (SELECT n + 2 FROM r))";
+    link.gets(&format!("{reached}, {until} TABLE s"), "1 2 3").await;
+}
+
 /// Each transaction hangs one subtree somewhere else, so all units are always below the first.
 #[tokio::test(flavor = "multi_thread")]
 async fn all_steps_of_a_recursion_read_one_epoch() {

@@ -27,8 +27,17 @@ pub struct Recursions {
     pub results: HashMap<Plan, Rows>,
     /// The first plan whose result was lacking. It has been taken as empty, so the statement's own plan is of no use yet.
     pub wanted: Option<Plan>,
-    /// What the steps of each recursion have given, by the plan of its first step and the step's text. They are not planned again.
-    steps: HashMap<(Plan, String), Vec<Rows>>,
+    /// What the steps of each recursion have given, by its number in the statement. They are not planned again.
+    steps: HashMap<usize, Vec<Rows>>,
+    /// That of the next recursion. One within another's step has none, since it is not met each time.
+    next_number: Option<usize>,
+}
+
+impl Recursions {
+    /// For planning the statement from its start.
+    pub fn rewound(self) -> Recursions {
+        Recursions { next_number: Some(0), ..self }
+    }
 }
 
 impl Binder<'_> {
@@ -73,20 +82,17 @@ impl Binder<'_> {
         // Duplicates are found by their keys, so that equal values count as one however they are spelled.
         let keys = Codec::keys(&columns.iter().map(|column| column.ty).collect::<Vec<_>>());
         let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
-        let (mut newest, mut identity, mut steps) =
-            (self.rows_now(name, &self.plan_now(name, first)?)?, None, Vec::new());
+        let mut newest = self.rows_now(name, &self.plan_now(name, first)?)?;
+        let number = self.recursions(|known| known.next_number.take()).flatten();
+        let mut steps = self.recursions(|known| known.steps.remove(&number?)).flatten().unwrap_or_default();
         for depth in 0..RECURSION_STEPS_MAX {
             newest.retain(|row| keeps_repeats || seen.insert(keys.encode_values(row)));
             all.extend_from_slice(&newest);
             // The step is bound at least once, so that its errors and the types of its parameters are found.
-            newest = if let Some(rows) = steps.get(depth) {
+            newest = if let Some(rows) = steps.get(depth).filter(|_| depth > 0) {
                 Rows::clone(rows)
             } else {
                 let plan = self.step(name, step, (&columns, &kinds), newest)?;
-                if depth == 0 {
-                    let identity = identity.insert((plan.clone(), step.to_string()));
-                    steps = self.recursions(|known| known.steps.remove(identity)).flatten().unwrap_or_default();
-                }
                 let rows = self.rows_now(name, &plan)?;
                 if depth == steps.len() && self.recursions(|known| known.wanted.is_none()) == Some(true) {
                     steps.push(rows.clone());
@@ -94,7 +100,10 @@ impl Binder<'_> {
                 rows
             };
             if newest.iter().all(|row| !keeps_repeats && seen.contains(&keys.encode_values(row))) {
-                self.recursions(|known| known.steps.extend(identity.map(|identity| (identity, steps))));
+                self.recursions(|known| {
+                    known.steps.extend(number.map(|number| (number, steps)));
+                    known.next_number = number.map(|number| number + 1);
+                });
                 return Ok(self.in_listed_order(self.known_rows(all, &columns, &kinds)?));
             }
         }
@@ -145,12 +154,14 @@ impl Binder<'_> {
     }
 
     fn rows_now(&self, name: &str, plan: &Plan) -> Result<Rows> {
+        // It may read a recursion that is not complete, and then fail or never end.
+        if self.recursions(|known| known.wanted.is_some()) == Some(true) {
+            return Ok(Rows::new());
+        }
         if !is_constant(plan) {
             let read = |known: &mut Recursions| {
-                let rows = known.results.get(plan).filter(|_| known.wanted.is_none()).cloned();
-                if rows.is_none() {
-                    known.wanted.get_or_insert_with(|| plan.clone());
-                }
+                let rows = known.results.get(plan).cloned();
+                known.wanted = rows.is_none().then(|| plan.clone());
                 rows.unwrap_or_default()
             };
             return self.recursions(read).ok_or_else(|| unsupported_recursion(name));
