@@ -161,13 +161,10 @@ impl Shared {
         let subqueries = Vec::from_iter(plans.extract_if(.., |plan| plan.definition.name.starts_with(SUBQUERY_PREFIX)));
         let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
         let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
-        let as_named = |plan: &LivePlan| {
-            let (name, relation) = with_name(plan.relations.first()?);
-            Some((plan.vacated_name.clone().unwrap_or(name), relation))
-        };
-        let mut queried: Vec<_> = queries.clone().filter_map(as_named).collect();
-        queried.extend(unfit_queries.iter().map(|query| query.reads.clone()));
-        let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1));
+        let named = queries.clone().map(|plan| &plan.named).chain(unfit_queries.iter().map(|query| &query.named));
+        let queried = Vec::from_iter(named.flat_map(Clone::clone));
+        let underlying = queries
+            .flat_map(|plan| plan.relations.iter().filter(|relation| plan.named.values().all(|it| it != *relation)));
         let underlying = underlying.chain(subqueries.iter().flat_map(|plan| &plan.relations)).map(with_name).collect();
         let was_read =
             |dropped: &Dropped| !dropped.name_was_taken && queried.iter().any(|(name, _)| *name == dropped.name);
@@ -177,7 +174,7 @@ impl Shared {
         let subscribed = views.iter().map(|(name, id)| (name.clone(), Relation::View(*id))).collect();
         let mut unfit = Vec::new();
         for query in unfit_queries {
-            if !is_running && !is_altered(&query.reads.1) {
+            if !is_running && !query.named.values().any(is_altered) {
                 return Err(query.refusal);
             }
             unfit.push(query.refusal.as_error_of(&query.name));

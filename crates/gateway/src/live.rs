@@ -1,5 +1,6 @@
 //! Plans a subscriber's live queries for delivery, with her rights and her row filters.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -189,20 +190,22 @@ impl Planner for Subscriber {
                         only_statement(sql)?.in_time_zone(time_zone.clone()).with_search_path(search_path.clone());
                     statement.check_takes(parameters.len())?;
                     let reader = grant.reader().unwrap_or_default();
-                    let mut select = match freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes) {
+                    let mut named = BTreeMap::new();
+                    let bound = freshet_sql::bind_live(catalog, &statement, parameters, reader, resumes, &mut named);
+                    let mut select = match bound {
                         Ok(select) => select,
                         Err(error) => {
                             let error = Error::from(error);
-                            let named = freshet_sql::named_relation(catalog, &statement);
-                            let Some(named) = named.filter(|named| grant.may_read(named).is_ok()) else {
+                            let first = freshet_sql::named_relation(catalog, &statement);
+                            let Some(first) = first.filter(|first| grant.may_read(first).is_ok()) else {
                                 return Err(error);
                             };
-                            let vacated = catalog.vacated_names.get(&named).filter(|_| resumes).map(|it| it.0);
-                            let Some(relation) = catalog.find(&named).or(vacated) else {
-                                return Ok(Err(Refusal::NoSuchRelation { name: named, error: error.into() }));
+                            let vacated = catalog.vacated_names.get(&first).filter(|_| resumes).map(|it| it.0);
+                            let Some(relation) = catalog.find(&first).or(vacated) else {
+                                return Ok(Err(Refusal::NoSuchRelation { name: first, error: error.into() }));
                             };
-                            let (name, reads) = (name.clone(), (named, relation));
-                            plans.push(Err(UnfitQuery { name, reads, refusal: refusal(error) }));
+                            named.insert(first, relation);
+                            plans.push(Err(UnfitQuery { name: name.clone(), named, refusal: refusal(error) }));
                             continue;
                         }
                     };
@@ -214,13 +217,11 @@ impl Planner for Subscriber {
                         lists.extend((!lists.contains(list)).then(|| list.clone()));
                     }
                     if let Err(refusal) = fill_lists(&mut select, known.as_deref(), grant.reader().is_some()) {
-                        let first = select.relations[0];
-                        let named = select.vacated_name.unwrap_or_else(|| catalog.describe(first).0.to_owned());
-                        plans.push(Err(UnfitQuery { name: name.clone(), reads: (named, first), refusal }));
+                        plans.push(Err(UnfitQuery { name: name.clone(), named, refusal }));
                         continue;
                     }
                     let plan = compile(&grant, &budget, &version, name.clone(), select)?;
-                    plans.push(Ok(LivePlan { row_filter_id: id.or(plan.row_filter_id), claims_id, ..plan }));
+                    plans.push(Ok(LivePlan { row_filter_id: id.or(plan.row_filter_id), claims_id, named, ..plan }));
                 }
                 if lists.len() > QUERIES_MAX {
                     let message = format!("a subscription's live queries can join at most {QUERIES_MAX} lists");
@@ -291,7 +292,7 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
 }
 
 fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, select: LiveSelect) -> Result<LivePlan> {
-    let LiveSelect { plan, source, columns, declared, key, relations, vacated_name, calls_functions, .. } = select;
+    let LiveSelect { plan, source, columns, declared, key, relations, calls_functions, .. } = select;
     let row_filter = grant.row_filter(&version.catalog, source);
     let (stored, filter) = (version.catalog.describe(source.into()).1, row_filter.as_ref());
     let is_indexed =
@@ -311,7 +312,7 @@ fn compile(grant: &Grant, budget: &Budget, version: &Version, name: String, sele
         query,
         declared,
         relations,
-        vacated_name,
+        named: BTreeMap::new(),
         calls_functions,
     })
 }

@@ -115,11 +115,11 @@ pub trait Planner: Debug + Send + Sync {
     ) -> BoxFuture<'_, Result<Vec<Result<LivePlan, UnfitQuery>>, Refusal>>;
 }
 
-/// A live query that can't be planned over the relation that it names, as that is defined now.
+/// A live query that can't be planned over the relations that it names, as those are defined now.
 pub struct UnfitQuery {
     pub name: String,
-    /// That relation, and the name that the query uses for it.
-    pub reads: (String, Relation),
+    /// As [`LivePlan::named`], as far as they have been found.
+    pub named: BTreeMap<String, Relation>,
     pub refusal: Refusal,
 }
 
@@ -134,10 +134,10 @@ pub struct LivePlan {
     pub query: Query,
     /// As [`freshet_plan::Table::declared`].
     pub declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
-    /// All that it depends on, beginning with the relation that it names.
+    /// All that it depends on.
     pub relations: Vec<Relation>,
-    /// The name that it uses for that relation, if that has been renamed since.
-    pub vacated_name: Option<String>,
+    /// Those that her SQL names, its lists too, by the names that it uses. They may have been renamed since.
+    pub named: BTreeMap<String, Relation>,
     /// Whether it must be planned again when a SQL function changes.
     pub calls_functions: bool,
     /// What has been claimed for the plan, beyond the [`PLAN_BYTES_FREE`] that are claimed when it starts.

@@ -53,7 +53,7 @@ impl Planner for WholeViews {
                 query,
                 declared: Default::default(),
                 relations: vec![Relation::View(id)],
-                vacated_name: None,
+                named: [(version.catalog.views[&id].name.clone(), Relation::View(id))].into(),
                 calls_functions: false,
                 row_filter_id: None,
                 claims_id: None,

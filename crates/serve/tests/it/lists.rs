@@ -96,6 +96,37 @@ async fn a_list_that_fails_or_is_too_long_puts_its_query_in_error_for_that_time(
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn each_name_in_a_query_is_followed_to_what_has_it() {
+    let views = "CREATE TABLE numbers (n INT PRIMARY KEY); INSERT INTO numbers VALUES (1), (2), (3);
+        CREATE MATERIALIZED VIEW shown AS TABLE numbers; CREATE MATERIALIZED VIEW listed AS SELECT n FROM numbers WHERE n = 1;
+        CREATE MATERIALIZED VIEW second AS SELECT n FROM numbers WHERE n = 2; CREATE TABLE spare (n INT PRIMARY KEY)";
+    let cluster = Cluster::start(views).await;
+    let (client, query) = (cluster.client(0), "SELECT n FROM shown WHERE n IN (SELECT l.n FROM listed l)");
+    let mut open = screen(&client, query);
+    let mut held = Replica::default();
+    follow(&mut open, &mut held, cluster.sql("INSERT INTO spare VALUES (3)").await).await;
+    for (change, rows) in [
+        (
+            "ALTER MATERIALIZED VIEW listed RENAME TO first; ALTER MATERIALIZED VIEW second RENAME TO listed",
+            Some("[2]"),
+        ),
+        ("ALTER MATERIALIZED VIEW listed RENAME TO second; ALTER TABLE spare RENAME TO listed", Some("[3]")),
+        ("ALTER TABLE listed RENAME n TO m", None),
+        ("ALTER TABLE listed RENAME m TO n", Some("[3]")),
+    ] {
+        let (mut resumed, mut its_rows) = (screen(&client, query).after(held.epoch()), held.clone());
+        let epoch = cluster.sql(change).await;
+        follow(&mut open, &mut held, epoch).await;
+        follow(&mut resumed, &mut its_rows, epoch).await;
+        for view in [&held.views()["q"], &its_rows.views()["q"]] {
+            assert_eq!(view.error.is_none().then(|| sorted(view.rows()).concat()).as_deref(), rows, "{change}");
+        }
+    }
+    cluster.sql("DROP TABLE listed").await;
+    assert_eq!(news(&mut open).await["reason"], "view_dropped");
+}
+
 /// Each transaction makes another truck the fast one, and has Ann watch only that.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_list_and_the_rows_are_of_one_epoch() {

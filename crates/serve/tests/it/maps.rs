@@ -57,7 +57,9 @@ fn they_are_found_by_their_boxes_and_hold_only_a_window() {
     for sql in QUERIES {
         let [one, other] = [[1.0, 2.0], [3.0, 4.0]].map(|at| {
             let statement = &freshet_sql::parse(&filled(sql, at)).unwrap()[0];
-            let select = freshet_sql::bind_live(&catalog, statement, &[], Reader::default(), false).unwrap();
+            let select =
+                freshet_sql::bind_live(&catalog, statement, &[], Reader::default(), false, &mut Default::default())
+                    .unwrap();
             Query::new(&select.plan, select.source, catalog.describe(select.source.into()).1, None)
         });
         let has_limit = sql.contains("LIMIT");

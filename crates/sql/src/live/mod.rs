@@ -2,7 +2,9 @@
 
 mod lists;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::Mutex;
 
 use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation, SearchPath, qualified_name};
 use freshet_protocol::results::Source;
@@ -28,13 +30,11 @@ pub struct LiveSelect {
     pub lists: Vec<LiveList>,
     pub columns: Vec<Column>,
     /// As [`freshet_plan::Table::declared`].
-    pub declared: std::collections::BTreeMap<usize, freshet_plan::Declared>,
+    pub declared: BTreeMap<usize, freshet_plan::Declared>,
     /// As [`freshet_plan::Materialized::key`].
     pub key: Option<Vec<usize>>,
-    /// The relation that the SQL names and, if that is a plain view, the relations that it reads, down to `source`.
+    /// The relations that the SQL names, and those that the plain views among them read, to any depth.
     pub relations: Vec<Relation>,
-    /// The name by which the SQL reads the first of them, if that has been renamed since.
-    pub vacated_name: Option<String>,
     /// Whether the subscriber's own query asks for her claims or her name, so that another JWT may get another plan.
     pub reads_claims: bool,
     /// Whether the subscriber's own query calls a SQL function.
@@ -52,7 +52,6 @@ impl LiveSelect {
             declared: Default::default(),
             key: None,
             relations: vec![source.into()],
-            vacated_name: None,
             reads_claims: false,
             calls_functions: false,
         }
@@ -61,22 +60,26 @@ impl LiveSelect {
 
 /// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table, and its lists, is refused. For a
 /// subscriber who `resumes`, a name that nothing has stands for the relation that was renamed from it.
+///
+/// `named` gets the relations that the SQL names, by the names that it uses. If it fails, they are those that were found by then.
 pub fn bind_live(
     catalog: &Catalog,
     statement: &Statement,
     parameters: &[Parameter],
     reader: Reader,
     resumes: bool,
+    named: &mut BTreeMap<String, Relation>,
 ) -> Result<LiveSelect> {
+    let named = Mutex::new(named);
     let bind = |quotes_parameters| {
         let syntax = parse_statement(statement.sql())?;
         let Syntax::Query(query) = &syntax else {
             return Err(refusal(statement.tag()));
         };
-        let (mut context, vacated) = (Context::new(catalog), Cell::new(None));
+        let (mut context, vacated) = (Context::new(catalog), RefCell::new(BTreeMap::new()));
         let find_vacated = |name: &str| {
             let (relation, _) = catalog.vacated_names.get(name).filter(|_| resumes)?;
-            vacated.set(Some((name.to_owned(), *relation)));
+            vacated.borrow_mut().insert(*relation, name.to_owned());
             Some(*relation)
         };
         let find = |name: &str| catalog.find(name).or_else(|| find_vacated(name));
@@ -84,7 +87,13 @@ pub fn bind_live(
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
         binder.search_path = statement.search_path.clone();
         binder.quotes_parameters = quotes_parameters;
-        let bound = binder.with_settled_parameters(statement.sql(), &syntax, |binder| binder.query(query))?;
+        let bound = binder.with_settled_parameters(statement.sql(), &syntax, |binder| binder.query(query));
+        let with_name = |relation| {
+            let vacated = vacated.borrow().get(&relation).cloned();
+            (vacated.unwrap_or_else(|| catalog.describe(relation).0.to_owned()), relation)
+        };
+        named.lock().expect("its holders do not panic").extend(binder.mentions.iter().map(|it| with_name(it.relation)));
+        let bound = bound?;
         // The query is bound again whenever its reader resumes, and by then a cut name may mean another relation.
         if binder.mentions.iter().any(|mention| mention.is_cut) {
             return Err(refusal("a relation's cut name").hint("Write its whole name, which GET /v1/catalog lists."));
@@ -109,7 +118,6 @@ pub fn bind_live(
         let declared = (0..).zip(&bound.outputs).filter_map(|(at, it)| Some((at, context.declared(it)?))).collect();
         let optimized = optimize_query(&context, bound.rel, bound.outputs, columns.len())?;
         let (lists, source) = lists::find(catalog, &optimized.plan)?;
-        let vacated_name = vacated.take().filter(|(_, it)| relations.first() == Some(it)).map(|(name, _)| name);
         Ok(LiveSelect {
             plan: optimized.plan,
             source: source.unwrap_or(first),
@@ -118,7 +126,6 @@ pub fn bind_live(
             declared,
             key: optimized.key,
             relations,
-            vacated_name,
             reads_claims: context.reads_claims.get(),
             calls_functions,
         })

@@ -220,7 +220,7 @@ fn resumed_cut_name_means_another_table() {
     define(&mut catalog, &parse(&format!("CREATE TABLE {whole} (id INT PRIMARY KEY)")).unwrap()).unwrap();
     let is_live = |name: &str| {
         let statement = &parse(&format!("SELECT id FROM {name}")).unwrap()[0];
-        freshet_sql::bind_live(&catalog, statement, &[], Default::default(), false).is_ok()
+        freshet_sql::bind_live(&catalog, statement, &[], Default::default(), false, &mut Default::default()).is_ok()
     };
     assert!(is_live(&whole) && !is_live(&whole[..63]));
 }
