@@ -6,7 +6,7 @@ use freshet_delivery::{Interest, Subscription, Version};
 use freshet_gateway::{Gateway, Grant, LiveSql, Result};
 use freshet_plan::{Catalog, PUBLIC, Relation, SearchPath, qualified_name};
 use freshet_protocol::PublicEpoch;
-use freshet_sql::{Parameter, Settings, Statement, Subscribe, resolve_name, unqualified_relation};
+use freshet_sql::{Parameter, Settings, Statement, Subscribe, may_name_several, resolve_name, unqualified_relation};
 
 use super::refusal;
 
@@ -37,10 +37,8 @@ pub async fn open(
     if subscribe.query.is_none() {
         views.push(search.name(&subscribe.view)?);
         wants_snapshot = !search.were_same(vec![(&subscribe.view, views[0].clone())]).await;
-    } else if let Some(words) =
-        subscribe.query.as_ref().map(Statement::words).filter(|it| it.iter().any(|word| word == "with"))
-    {
-        // It may name several relations, of which it reads only one.
+    } else if let Some(words) = subscribe.query.as_ref().filter(|it| may_name_several(it)).map(Statement::words) {
+        // Each may be in another schema, so it keeps the whole path.
         let resolved =
             words.iter().filter_map(|word| Some((&word[..], resolve_name(catalog, &search_path, word).ok()?)));
         wants_snapshot = !search.were_same(resolved.collect()).await;

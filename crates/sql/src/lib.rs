@@ -38,7 +38,7 @@ pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
-pub use live::{LiveList, LiveSelect, bind_live, named_relation, unqualified_relation};
+pub use live::{LiveList, LiveSelect, bind_live, may_name_several, named_relation, unqualified_relation};
 pub use narrowing::at_time;
 pub use optimize::noting_passes;
 pub use row_write::{RowWrite, RunKind};

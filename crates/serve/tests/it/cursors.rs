@@ -127,6 +127,28 @@ async fn resumed_query_follows_namesake() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_relation_of_a_live_query_is_found_on_the_whole_path() {
+    let tables = "CREATE SCHEMA ann; CREATE TABLE trucks (id INT PRIMARY KEY); INSERT INTO trucks VALUES (1), (2);
+        CREATE TABLE watched (truck INT PRIMARY KEY); INSERT INTO watched VALUES (1);
+        CREATE TABLE ann.watched (truck INT PRIMARY KEY); INSERT INTO ann.watched VALUES (2)";
+    let scene = Scene::start(tables).await;
+    let link = scene.administrator().await;
+    for from in [
+        "trucks WHERE id IN (SELECT truck FROM watched)",
+        "trucks WHERE id IN (TABLE watched)",
+        "watched JOIN trucks ON id = truck",
+        "trucks, watched WHERE id = truck",
+    ] {
+        link.run("CLOSE ALL; SET search_path = ann, public").await;
+        let mut rows = link.ask(&format!("DECLARE f CURSOR FOR SUBSCRIBE (SELECT id FROM {from})")).await;
+        while rows.split_whitespace().all(|row| row.contains(",progress,") || row.contains(",snapshot,")) {
+            rows = link.ask("FETCH ALL f").await;
+        }
+        assert!(rows.contains(",insert,NULL,2"), "{from}: {rows}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn subscribe_has_another_current_schema() {
     let scene = Scene::start("CREATE SCHEMA acme; CREATE TABLE t (tenant TEXT PRIMARY KEY)").await;
     let link = scene.administrator().await;

@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation, SearchPath, qualified_name};
 use freshet_protocol::results::Source;
 use freshet_scalar::{Zone, in_time_zone};
+use sqlparser::ast::{Query, SetExpr};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
@@ -132,6 +133,24 @@ pub fn bind_live(
     };
     let zone = Zone::stored(statement.time_zone());
     on_large_stack(|| in_time_zone(&zone, || with_either_typing(&Parameters::Given(parameters), bind)))
+}
+
+/// Whether a live query may name several relations, by its text alone.
+pub fn may_name_several(statement: &Statement) -> bool {
+    fn has_from_list(query: &Query) -> bool {
+        match &*query.body {
+            SetExpr::Query(inner) => has_from_list(inner),
+            SetExpr::Select(select) => select.from.len() > 1,
+            _ => false,
+        }
+    }
+    let tokens = tokenize(statement.sql()).unwrap_or_default();
+    let count = |keywords: &[Keyword]| {
+        tokens.iter().filter(|it| matches!(&it.token, Token::Word(word) if keywords.contains(&word.keyword))).count()
+    };
+    count(&[Keyword::WITH, Keyword::JOIN]) > 0
+        || count(&[Keyword::SELECT, Keyword::TABLE]) > 1
+        || on_large_stack(|| matches!(parse_statement(statement.sql()), Ok(Syntax::Query(it)) if has_from_list(&it)))
 }
 
 /// The name by which a live query reads its relation, unless it writes that with a schema.
