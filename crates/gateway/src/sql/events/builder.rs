@@ -22,6 +22,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The store is listed when an indexed table has gained so many rows, and at the latest after this time.
 const ROWS_BETWEEN_ROUNDS: u64 = 8192;
 const ROUND_INTERVAL_MAX: Duration = Duration::from_secs(30);
+/// The same without any index. A killed gateway may have left rows in a run or a draft, which only a listing finds.
+const IDLE_INTERVAL: Duration = Duration::from_secs(3600);
 const TAKEOVER_AFTER: Duration = Duration::from_secs(20);
 /// The newest slices get a run once they have this [weight](Listed::weight). Until then a query reads them in a millisecond.
 const RUN_WEIGHT_MIN: u64 = 1 << 20;
@@ -70,7 +72,7 @@ impl Gateway {
             let now = (catalog.version, Vec::from_iter(rows.map(|(_, rows)| rows / ROWS_BETWEEN_ROUNDS)));
             let is_due = seen.as_ref() != Some(&now) || began.elapsed() >= ROUND_INTERVAL_MAX;
             let has_nothing = seen.is_some() && tables.is_empty() && self.sql.runs.all().is_empty();
-            if !self.sql.runs.take_staleness() && (has_nothing || !is_due) {
+            if !self.sql.runs.take_staleness() && (has_nothing && began.elapsed() < IDLE_INTERVAL || !is_due) {
                 continue;
             }
             (seen, began) = (Some(now), Instant::now());
