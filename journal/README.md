@@ -1164,6 +1164,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5540](5540-maps-on-an-idle-machine.md) Maps on an idle machine
 - [5541](5541-history-on-the-workers.md) One-off queries of history run on the workers
 - [5542](5542-lists-recursion-and-percentiles.md) Watch lists, recursion and approximate percentiles
+- [5570](5570-a-test-of-lists-scans-and-recursion.md) An independent test of lists, scans, recursion and the spatial join
 - [5460](5460-leases-and-what-is-left-in-a-replay.md) Leases, and what is left in a replay
 - [5461](5461-many-sums-share-their-cells.md) Many sums by one key share their cells
 - [5500](5500-narrow-teams-and-few-moves.md) Narrow teams, and few moves
