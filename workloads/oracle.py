@@ -57,6 +57,7 @@ def load(db, folder, events, shift_ms):
     # Watermarks and a table's options are Freshet's own, and change no answer while no row is late.
     db.execute(re.sub(r"(?is),\s*WATERMARK FOR [^,)]*|(?<=\))\s*WITH\s*\([^)]*\)(?=\s*;)", "", schema))
     # DuckDB keeps the case of a name that is not quoted, and PostgreSQL lowers it.
+    expiries = schema.lower().count("ttl_expiration_expression")
     tables = [name if f'"{name}"' in schema else name.lower() for name, in db.execute("SELECT table_name FROM duckdb_tables()").fetchall()]
     all_events = settings_of(folder).get("events") or sum(count_rows(files_of(folder / "data", table)) for table in tables)
     for table in tables:
@@ -73,9 +74,11 @@ def load(db, folder, events, shift_ms):
             db.execute(f'DROP TABLE "{table}"')
             db.execute(f"""CREATE {'TABLE' if key else 'VIEW'} "{table}" AS
                            SELECT * EXCLUDE (_seq, _number) FROM ({' UNION ALL '.join(parts)}) {newest}""")
-        if expiry := re.search(rf"(?i)CREATE TABLE {table}\b[^;]*ttl_expiration_expression = \$\$(.*?)\$\$", schema):
+        if expiry := re.search(rf"(?i)CREATE TABLE (?:IF NOT EXISTS )?{table}\b[^;]*ttl_expiration_expression = \$\$(.*?)\$\$", schema):
             db.execute(f'ALTER TABLE "{table}" RENAME TO "all {table}"')
             db.execute(f'CREATE VIEW "{table}" AS SELECT * FROM "all {table}" WHERE ({expiry[1]} < {NOW}) IS NOT TRUE')
+            expiries -= 1
+    assert expiries == 0, "the schema has an expiry that the oracle can't read"
 
 
 def as_json(value):
