@@ -1175,3 +1175,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5462](5462-releases-are-trained.md) Releases are trained
 - [5393](5393-narrow-teams-on-300-cores.md) Narrow teams on 300 cores
 - [5565](5565-review-of-the-pool-and-the-barriers.md) A review of the pool, the cheaper barriers, and reads of dead pools
+- [5575](5575-a-test-of-rankings-leases-and-tiles.md) An independent test of rankings, leases, tiles and moving values
