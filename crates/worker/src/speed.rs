@@ -17,6 +17,8 @@ use crate::throttling::{Throttling, Times, spin};
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Seats that ask within this time get the same reading. It is a little less than the time between two heartbeats.
 const WINDOW_MIN: Duration = Duration::from_millis(180);
+/// What its last tasks have shown holds for this long. A straggler has none, and must still be seen to recover.
+const TASKS_TELL_FOR: Duration = Duration::from_secs(1);
 /// A process that takes this share of its CPU quota has used it up.
 const QUOTA_USED_UP: f32 = 0.7;
 /// Threads that have waited this long for a processor between two probes may be on a crowded machine.
@@ -35,7 +37,7 @@ struct Shared {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Speed {
-    /// Time on the clock over CPU time, of the latest tasks.
+    /// Time on the clock over CPU time, of the latest tasks. It is one if there were none of late.
     pub stretch: f32,
     /// The same for a long task, if the process had one.
     pub stretch_if_busy: f32,
@@ -54,6 +56,8 @@ struct State {
     since: (Instant, ThreadTimes, Duration),
     /// For reads of sorted runs and for lookups, since a task last ended.
     waited: Duration,
+    /// For how long it has had no task.
+    idle: Duration,
     /// Some seat has had an open epoch in this window.
     has_epoch: bool,
     is_crowded: bool,
@@ -78,22 +82,7 @@ fn stretch(tasks: ThreadTimes, process_cpu: Duration, waited: Duration) -> f32 {
 impl Speedometer {
     /// Starts a thread, which ends with the last handle.
     pub fn start(threads: Arc<dyn SharedThreads>) -> std::io::Result<Speedometer> {
-        let quota = cpu_quota().map(|cores| CpuQuota { cores, is_used_up: false });
-        let state = State {
-            speed: Speed {
-                stretch: 1.0,
-                stretch_if_busy: 1.0,
-                probe: probe(),
-                stopped_share: 0.0,
-                stolen: Stolen::default(),
-                quota,
-            },
-            since: (Instant::now(), threads.times(), process_cpu_time()),
-            waited: Duration::ZERO,
-            has_epoch: false,
-            is_crowded: false,
-            crowding: Crowding::default(),
-        };
+        let state = State::new((Instant::now(), threads.times(), process_cpu_time()));
         let shared = Arc::new(Shared { threads, state: state.into() });
         let weak = Arc::downgrade(&shared);
         std::thread::Builder::new().name("speed".into()).spawn(move || keep_probing(&weak))?;
@@ -122,12 +111,36 @@ impl Shared {
 }
 
 impl State {
+    fn new(since: (Instant, ThreadTimes, Duration)) -> State {
+        let quota = cpu_quota().map(|cores| CpuQuota { cores, is_used_up: false });
+        State {
+            speed: Speed {
+                stretch: 1.0,
+                stretch_if_busy: 1.0,
+                probe: probe(),
+                stopped_share: 0.0,
+                stolen: Stolen::default(),
+                quota,
+            },
+            since,
+            waited: Duration::ZERO,
+            idle: Duration::ZERO,
+            has_epoch: false,
+            is_crowded: false,
+            crowding: Crowding::default(),
+        }
+    }
+
     fn end_window(&mut self, end @ (now, tasks, process_cpu): (Instant, ThreadTimes, Duration)) {
         let began = std::mem::replace(&mut self.since, end);
         let (window, tasks, process_cpu) = (now - began.0, tasks.since(began.1), process_cpu - began.2);
         let (speed, busy) = (&mut self.speed, tasks.busy.div_duration_f32(window).min(1.0));
         if !tasks.cpu.is_zero() {
             speed.stretch = stretch(tasks, process_cpu, std::mem::take(&mut self.waited));
+        }
+        self.idle = if tasks.busy.is_zero() && tasks.cpu.is_zero() { self.idle + window } else { Duration::ZERO };
+        if self.idle > TASKS_TELL_FOR {
+            speed.stretch = 1.0;
         }
         if let Some(quota) = &mut speed.quota {
             quota.is_used_up = process_cpu.div_duration_f32(window) > quota.cores * QUOTA_USED_UP;
@@ -173,5 +186,18 @@ mod tests {
         assert_eq!(stretch_of(400, 300, 0, 300), 1.0, "the network and the forks have");
         assert_eq!(stretch_of(550, 450, 0, 50), 5.0, "other programs have");
         assert_eq!(stretch_of(200, 0, 100, 100), 2.0, "the machine has stood still");
+    }
+
+    #[test]
+    fn a_process_that_has_lost_its_work_is_not_slow_for_ever() {
+        let start = Instant::now();
+        let mut state = State::new((start, ThreadTimes::default(), Duration::ZERO));
+        let [wall, cpu] = [200, 20].map(Duration::from_millis);
+        let crawled = ThreadTimes { busy: wall, wall, cpu, ..ThreadTimes::default() };
+        let stretches = [200, 400, 1400].map(|millis| {
+            state.end_window((start + Duration::from_millis(millis), crawled, cpu));
+            state.speed.stretch_if_busy.round()
+        });
+        assert_eq!(stretches, [10.0, 10.0, 1.0]);
     }
 }
