@@ -236,7 +236,8 @@ fn of_twins(first: TeamStatus, second: TeamStatus) -> TeamStatus {
     }
 }
 
-/// Adds up the seats of each worker. Its state is that of the seat with the most vnodes, or else that of its first.
+/// Adds up the seats of each worker. Its state is that of the seat with the most vnodes, or else that of its first, unless
+/// another has found it slow.
 fn by_process(mut seats: Vec<WorkerStatus>) -> Vec<WorkerStatus> {
     seats.sort_by(|a, b| (&a.pool, &a.name, b.vnodes).cmp(&(&b.pool, &b.name, a.vnodes)));
     seats.dedup_by(|seat, sum| {
@@ -251,6 +252,9 @@ fn by_process(mut seats: Vec<WorkerStatus>) -> Vec<WorkerStatus> {
             sum.copy_bytes += seat.copy_bytes;
             sum.stored_bytes += seat.stored_bytes;
             sum.has_spare_room &= seat.has_spare_room;
+        }
+        if is_same && (sum.state, seat.state) == (WorkerState::Joining, WorkerState::Slow) {
+            (sum.state, sum.weight) = (seat.state, seat.weight);
         }
         is_same
     });
@@ -381,5 +385,16 @@ impl Leader {
         costs.sort_by(|a, b| b.1.total_cmp(&a.1));
         costs.truncate(VIEW_COSTS_MAX);
         costs
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_another_team_than_the_first_has_put_out_is_slow() {
+        let seat = |state| WorkerStatus { state, ..WorkerStatus::default() };
+        assert_eq!(by_process(vec![seat(WorkerState::Joining), seat(WorkerState::Slow)]), [seat(WorkerState::Slow)]);
     }
 }
