@@ -115,6 +115,11 @@ impl Spread {
             [&self.owners[..], &relief.owners].map(|all| all.iter().filter(|it| it.index() == helped).count());
         let (burden, speed) = (100.0 * burdens(&[self], &Placements::new(), USUAL)[name], 100.0 * size.speed);
         let (worth, why) = if has > had {
+            // One with few but large vnodes has little to do, and would give up again what it gets.
+            let states = Vec::from_iter(self.costs.iter().map(|cost| Cost { time: 0.0, ..counted(cost) }));
+            if relieve(&relief.owners, &states, &sizes).is_some_and(|next| next.helped.contains(&relief.helped[0])) {
+                return None;
+            }
             (TIDINESS_WORTH / 2.0, format!("it had only {burden:.0}% of an even load"))
         } else if state_matters && !relief.is_for_time {
             (if self.is_tight { lag(1.0) } else { TIDINESS_WORTH }, "it had far more state than the others".to_owned())
