@@ -151,9 +151,14 @@ impl Fitness {
 
     fn storeless<'a>(&self, probing: &[&'a Known], seats: &[&Known]) -> Vec<&'a Known> {
         let is_clear = !probing.is_empty() && !self.is_congested && stand_out(probing, seats);
+        // A worker that has needed nothing of the store begins to wait only when it succeeds those that did.
+        let is_of_bad_machine = |seat: &Known| {
+            self.verdicts.values().any(|it| it.defect == Defect::NoStore && *it.machine == *seat.machine())
+                && seats.iter().any(|other| other.machine() != seat.machine() && probe_wait(other).is_none())
+        };
         let is_storeless = |seat: &&Known| {
             let waited = probe_wait(seat).unwrap_or_default();
-            is_clear && waited.min(self.prompt_for) > PROBE_WAIT_MAX
+            waited.min(self.prompt_for) > PROBE_WAIT_MAX && (is_clear || is_of_bad_machine(seat))
                 || waited.min(self.served_for) > DOUBTFUL_PROBE_WAIT_MAX
         };
         probing.iter().copied().filter(is_storeless).collect()
@@ -226,6 +231,15 @@ mod tests {
         assert_eq!(judge(100, probing(4)).0, Some(14_100));
         assert_eq!(judge(500, probing(2)).0, Some(14_500));
         assert_eq!(judge(4000, probing(2)), (None, 0, Vec::new()));
+    }
+
+    #[test]
+    fn a_worker_that_begins_to_wait_on_a_machine_without_the_store_is_found_soon() {
+        let late = |worker, millis: u32| match worker {
+            3 => Vitals { store_probe_ms: millis.checked_sub(20_000), ..Vitals::default() },
+            _ => probing(3)(worker, millis),
+        };
+        assert_eq!(judge(100, late).1, 4);
     }
 
     #[test]
