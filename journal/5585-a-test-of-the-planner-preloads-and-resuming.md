@@ -16,7 +16,7 @@ The promise check's judge compared every message, and every event of a webhook a
 - 20 workers, whose twins ended under a flood while 14 faults struck.
 - 14 workers of 32 MiB that were killed down to one, as one team and as two.
 - Joins, leaves and kills in the middle of moves, with twenty vnodes of several MiB, on workers of 1 GiB and of 64 MiB that spilled. No counter shows how many vnodes were decoded beside the lanes.
-- Over 1,000 subscriptions that resumed while joiners were killed, paused or left within milliseconds of their first generation. **That test also passes without the fix of 5483**, so it says little of that kind of fault. Reading `history/` showed no second instance.
+- Over 1,000 subscriptions that resumed while joiners were killed, paused or left within milliseconds of their first generation. **That test also passes without the fix of 5483**, so it says little of that kind of fault. Only a team with copies keeps the vnodes that leave, and only about 60 of those subscriptions had one. Reading `history/` showed no second instance.
 
 ## Tests that 5500 changed
 The test of workers at half speed asked that four of them have under 3.4 shares together. They now have 3.6: two in a team with time to spare keep a whole share, and the others 0.75 and 0.85. The planner can't meet the old limit, since by design it moves nothing that saves no lag. The test's limit on the lag is twice as strict as it was.
