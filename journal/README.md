@@ -1177,3 +1177,4 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5565](5565-review-of-the-pool-and-the-barriers.md) A review of the pool, the cheaper barriers, and reads of dead pools
 - [5575](5575-a-test-of-rankings-leases-and-tiles.md) An independent test of rankings, leases, tiles and moving values
 - [5585](5585-a-test-of-the-planner-preloads-and-resuming.md) A test of the planner, of preloads and of resuming
+- [5560](5560-relays-and-a-full-store.md) Relays and a full store

@@ -157,7 +157,7 @@ pub struct Vitals {
     pub essential_bytes: u64,
     /// The memory of its copies of others' vnodes. The figures above leave it out, since it is given up whenever it is needed.
     pub copy_bytes: u64,
-    /// The relays since the checkpoint take as much of that as they may.
+    /// The relays since the checkpoint take as much of that as they may, or the unsaved changes as much of the store's room.
     pub has_long_tails: bool,
     /// The sorted runs on its local disk, mirrors included.
     pub disk_bytes: u64,

@@ -41,7 +41,8 @@ const JOURNAL_BYTES_MIN: u64 = 12 << 20;
 const JOURNAL_SHARE: u64 = 8;
 /// A worker that is never idle loads this many parcels of copies after each epoch, which is about what a busy owner changes in a second.
 const COPIES_PARCELS_AN_EPOCH: usize = 4;
-/// Tails call for a checkpoint once they take one part in so many of the budget.
+/// Tails call for a checkpoint once they take one part in so many of the budget, or of the store's room. Batches go on taking that
+/// room while the checkpoint is written.
 const TAILS_SHARE: u64 = 10;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
@@ -500,7 +501,10 @@ impl Worker {
         (self.vitals.copy_bytes, self.copies.is_metered) = (meter.copy_bytes + self.shelf.bytes(), true);
         let tail_bytes = self.holdings.tails.bytes();
         self.vitals.copy_bytes += tail_bytes;
-        self.vitals.has_long_tails = tail_bytes > self.config.memory_budget / TAILS_SHARE;
+        // Only a checkpoint lets go of batches, so a store that had no room for the next would stay full.
+        let room = self.room().map_or(u64::MAX, |room| room.for_checkpoint / TAILS_SHARE);
+        self.vitals.has_long_tails =
+            tail_bytes > self.config.memory_budget / TAILS_SHARE || tail_bytes + meter.journal_bytes > room;
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         self.vitals.has_news_for_sinks = meter.has_news_for_sinks;
         self.vitals.next_erasure = meter.next_erasure;

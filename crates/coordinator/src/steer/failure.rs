@@ -159,6 +159,7 @@ impl Doctor {
             && faults.is_empty()
             && storeless.is_empty()
             && stops.is_empty()
+            && !stall.must_replay
         {
             (self.case.ailing_since, self.case.losses, self.shortage) = (None, None, None);
             if !self.store_waits.is_loading {
@@ -189,7 +190,7 @@ impl Doctor {
             (lost, 1)
         } else if !storeless.is_empty() {
             (storeless, 3)
-        } else if !stops.is_empty() || faults.iter().any(|(_, fault)| *fault == Fault::LacksTails) {
+        } else if !stops.is_empty() || stall.must_replay || faults.iter().any(|(_, it)| *it == Fault::LacksTails) {
             (Vec::new(), 0)
         } else if let Some(blamed) = self.judge(now, since, members, &faults) {
             (blamed, 3)

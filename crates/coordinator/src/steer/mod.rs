@@ -275,6 +275,7 @@ impl Steering {
             hopeless: self.shown.hopeless_epoch(now, ledger),
             is_endless: self.stands_still,
             is_hidden: self.twin.is_some_and(|twin| !twin.needs_cover),
+            must_replay: self.are_tails_in_the_way(ledger, &checkpoint),
         };
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger, stall) {
             Diagnosis::Unclear => return records,

@@ -233,12 +233,21 @@ impl Steering {
         now - *self.relays.stopping_since.get_or_insert(now) < SAVE_BEFORE_STOP_MAX
     }
 
+    /// Whether the store refuses a checkpoint whose tails are of an older catalog. They still have all that was dropped since, so
+    /// only going back to the last checkpoint lets a `DROP` make room.
+    pub(super) fn are_tails_in_the_way(&self, ledger: &ReplicaLedger, checkpoint: &Checkpoint) -> bool {
+        self.is_save_refused(ledger)
+            && checkpoint.step() < self.relays.saved(ledger).into()
+            && self.saving.is_some_and(|save| ledger.work(save.step.epoch).catalog != checkpoint.catalog)
+    }
+
     /// Has these members, who compute the same views as the present ones, start after the checkpoint if they may.
     pub(super) fn resume(&self, next: &mut Members, ledger: &ReplicaLedger, checkpoint: &Checkpoint) {
         let members = ledger.members;
         let inherited = members.resume.map(|resume| Relayed { epoch: resume.epoch, late_rows: 0 });
         let Some(Relayed { epoch, late_rows }) = self.relays.settled.or(inherited) else { return };
-        let has_failed = self.roster.progress(members).flatten().any(|it| has_lost_tails(it.fault.as_ref()));
+        let has_failed = self.roster.progress(members).flatten().any(|it| has_lost_tails(it.fault.as_ref()))
+            || self.are_tails_in_the_way(ledger, checkpoint);
         let has_survivor = next.workers.iter().any(|worker| members.workers.contains(worker));
         if checkpoint.step() < epoch.into() && !has_failed && has_survivor && can_resume(ledger, checkpoint, epoch) {
             next.resume = Some(Resume { epoch, after: members.generation });

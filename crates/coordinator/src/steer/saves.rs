@@ -87,6 +87,7 @@ impl Steering {
         let is_awaited = frees
             || ledger.state.held.awaits_checkpoint(ledger.checkpoint.epoch)
             || members().any(|known| known.vitals.has_news_for_sinks);
+        let has_long_tails = members().any(|known| known.vitals.has_long_tails);
         let saved = self.relays.saved(ledger);
         let last_save = self.relays.last_ordered().map_or(self.last_save, |relayed| relayed.max(self.last_save));
         let has_news =
@@ -104,6 +105,7 @@ impl Steering {
         let can_wait = !is_awaited
             && ledger.checkpoint.built >= ledger.sealed().before_own_build(&ledger.id.team)
             && !self.is_rebalancing()
+            && !has_long_tails
             && now - last_save < self.config.checkpoint_interval_max
             && self.replay_cost.is_low(unsaved_epochs, admission.latency(), self.twin.is_some());
         let is_time = now - last_save >= interval && !can_wait;

@@ -116,6 +116,8 @@ pub struct Stall {
     pub is_endless: bool,
     /// The other twin is getting on, so nobody waits for this one.
     pub is_hidden: bool,
+    /// As [`Steering::are_tails_in_the_way`](super::Steering::are_tails_in_the_way).
+    pub must_replay: bool,
 }
 
 impl Stall {
