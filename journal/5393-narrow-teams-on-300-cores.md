@@ -34,3 +34,6 @@ A vnode that is new to a worker, and only preloaded, is now decoded, netted and 
 
 ## The question of run G2
 With that, and a planner that deals sooner, do 300 cores hold 700,000 events a second, of which run D of 5191 took 510,000? Are the views equal to DuckDB's?
+
+## The question of run G4
+G2's oracle kept the expired orders, by a fault of its own. Are the views right with a sound one, also through a kill, a leave and a join?
