@@ -35,5 +35,35 @@ A vnode that is new to a worker, and only preloaded, is now decoded, netted and 
 ## The question of run G2
 With that, and a planner that deals sooner, do 300 cores hold 700,000 events a second, of which run D of 5191 took 510,000? Are the views equal to DuckDB's?
 
+## Runs G2 and G3
+The build is `4bcc126b` with the decoding above, without PGO, and the settings were the defaults. These were new machines, of which the median lost a thirtieth of the time that it asked for, and five lost over 30%. Each run was made once. The planner's later changes and the decoding were not timed apart.
+
+**G2 took all 336M events of 700,000 a second in 489 s, where the schedule had 480.** It was falling behind in its last minute. Its seed was 8304.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Median freshness, s | 1.0 | 0.75 | 0.78 | 0.75 | 0.92 | 1.2 | 1.3 | 2.4 |
+| p99, s | 4.4 | 1.7 | 1.7 | 3.6 | 4.7 | 4.0 | 2.9 | 8.7 |
+
+| | G2, minutes 2 to 4 | G2, minutes 7 and 8 | G3: 2M offered for two minutes, seed 8303 |
+| --- | --- | --- | --- |
+| Taken in a second | 700,000 | about 680,000 | **1,170,000** |
+| Times as long as the limits of 5190 allow, 3.4M and 33M | 4.9 and 47 | 5.0 and 49 | 2.9 and 28 |
+| Workers' µs an event | 117 | 151 | 70 |
+| From one epoch to the next; writing its log entry, ms | 215; 69 | 447; 92 | 432; 52 |
+| A typical epoch of the quickest and the slowest team, ms | 210; 350 | 420; 880 | 230; 1,230 |
+| The median machine: user, kernel, idle and stolen, in % | 22, 7, 68, 1 | 28, 11, 59, 2 | 18, 10, 69, 2 |
+
+In G2's last two minutes, members computed stages for 28% of their time, and loaded, saved or tidied for 11%. They waited for an epoch for 28%, for slower members for 21%, and for records for 11%.
+The longest load in the sampled sixth of the time took 0.6 s, against 4.3 in G1. It had 47 generations, against 195 in run D.
+
+**G2's oracle said that 3 of 12 views were wrong.** All three read `orders`, and had fewer rows or lower counts than it expected. `scripts/full-run` turns `CREATE TABLE` into `CREATE TABLE IF NOT EXISTS`, and the oracle then missed the table's expiry, and kept every order. It now reads that form, and fails if it overlooks an expiry. G2's records were gone by then, so those three views remain unchecked.
+
+## What stands in the way
+1. **A team is at its limit when its workers use 2 to 3 of their six cores.** Its eleven to thirteen stages follow each other, and each waits for its slowest member. More members don't help beyond twelve, so the two heavy teams bind at 2M, while the others are a fifth busy. Dividing those two by views is the step that is left.
+2. **Moves are the p99.** A planned one paused its team for up to 2 s in G2, and up to 4.6 s in G3. A third of G2's moves after the first minute shifted under 6% of one worker's vnodes.
+3. **Up to seven workers were out for being starved**, and their teams were not refilled at once.
+4. **An event costs 151 µs once facts leave the windows.** That is all that the target allows, with no core ever idle. Kernels and readers are 40% of the engine's time, and no loop has over 2% ([5460](5460-leases-and-what-is-left-in-a-replay.md)).
+
 ## The question of run G4
 G2's oracle kept the expired orders, by a fault of its own. Are the views right with a sound one, also through a kill, a leave and a join?
