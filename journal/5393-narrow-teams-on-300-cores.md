@@ -55,15 +55,27 @@ The build is `4bcc126b` with the decoding above, without PGO, and the settings w
 | The median machine: user, kernel, idle and stolen, in % | 22, 7, 68, 1 | 28, 11, 59, 2 | 18, 10, 69, 2 |
 
 In G2's last two minutes, members computed stages for 28% of their time, and loaded, saved or tidied for 11%. They waited for an epoch for 28%, for slower members for 21%, and for records for 11%.
-The longest load in the sampled sixth of the time took 0.6 s, against 4.3 in G1. It had 47 generations, against 195 in run D.
+The longest load in the sampled sixth of the time took 0.6 s, against 4.3 in G1. It had 47 generations, against 195 in run D. Its subscribers reconnected 19,594 times, always with deltas, and we did not find out why.
 
 **G2's oracle said that 3 of 12 views were wrong.** All three read `orders`, and had fewer rows or lower counts than it expected. `scripts/full-run` turns `CREATE TABLE` into `CREATE TABLE IF NOT EXISTS`, and the oracle then missed the table's expiry, and kept every order. It now reads that form, and fails if it overlooks an expiry. G2's records were gone by then, so those three views remain unchecked.
 
 ## What stands in the way
 1. **A team is at its limit when its workers use 2 to 3 of their six cores.** Its eleven to thirteen stages follow each other, and each waits for its slowest member. More members don't help beyond twelve, so the two heavy teams bind at 2M, while the others are a fifth busy. Dividing those two by views is the step that is left.
-2. **Moves are the p99.** A planned one paused its team for up to 2 s in G2, and up to 4.6 s in G3. A third of G2's moves after the first minute shifted under 6% of one worker's vnodes.
+2. **Moves are the p99.** A planned one paused its team for up to 2 s in G2, and up to 4.6 s in G3. Seven of G2's nine moves for one worker's load shifted under 6% of its vnodes.
 3. **Up to seven workers were out for being starved**, and their teams were not refilled at once.
 4. **An event costs 151 µs once facts leave the windows.** That is all that the target allows, with no core ever idle. Kernels and readers are 40% of the engine's time, and no loop has over 2% ([5460](5460-leases-and-what-is-left-in-a-replay.md)).
 
 ## The question of run G4
 G2's oracle kept the expired orders, by a fault of its own. Are the views right with a sound one, also through a kill, a leave and a join?
+
+## Run G4
+The build is `eb2d5d00`, without PGO, on new machines again. The median one lost an eighth of the time that it asked for, and ten lost over 30%. It was offered 600,000 events a second for seven minutes, with seed 8305, and was made once.
+
+**It took all 252M events in 424 s, and all 24 sampled views equalled DuckDB's.** `freshet check` passed. The workers used 119 µs an event, and 509 bytes were written for each.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Median freshness, s | 1.1 | 0.91 | 1.1 | 1.1 | 1.3 | 1.6 | 4.4 |
+| p99, s | 3.9 | 1.9 | 2.6 | 2.4 | 3.6 | 4.5 | 12 |
+
+The worst freshness was 3.3 s in the minute after a kill, from which the team resumed at a relay. It was 6.2 s after a leave and 5.3 s after a join, which other moves overlapped. By the end, only 41 workers were members, and the run was falling behind.
