@@ -5,6 +5,65 @@ guessed wrongly. A page says what was true when it was written. [ARCHITECTURE.md
 Pages on one subject have neighbouring numbers, so the numbers have gaps.
 Older pages use some names of Freshet's own for standard terms, such as *build* for backfill and *level* for stage. A *guest* is a preloaded vnode, and an *heir* a successor. [The table in ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) and [3313](3313-a-manual-of-the-present.md#names-in-older-pages) have the others.
 
+## The designs that matter most
+
+**Epochs, placement and the exchange**
+
+- [0001](0001-epochs.md) An epoch is decided before it is computed
+- [0002](0002-generations.md) One mechanism for moves and crashes
+- [0010](0010-placement.md) Straws choose, D'Hondt quotas balance
+- [0011](0011-exchange.md) The exchange has a reserve for each level, loans for bursts, and a grid
+- [0007](0007-the-window.md) The admission window, and why 64 workers are not 16 times 4
+- [5220](5220-the-interval-with-the-least-lag.md) The epochs' interval is the one with the least lag
+- [5200](5200-any-thread-takes-any-task.md) Any thread takes any task
+- [5420](5420-cheaper-barriers-and-not-fewer.md) Cheaper barriers, and not fewer
+- [5240](5240-one-planner-places-the-work.md) One planner places the work
+- [5500](5500-narrow-teams-and-few-moves.md) Narrow teams, and few moves
+
+**State and recovery**
+
+- [0040](0040-one-journal.md) State is bytes in tables that journal every change
+- [0120](0120-checkpoints-by-the-changes.md) A checkpoint costs what changed; short chains come from copying
+- [0250](0250-sorted-runs.md) State beyond memory is sorted runs under the tables, written by checkpoints
+- [5261](5261-successors-keep-copies.md) Successors keep copies, packed as far as they can unpack them in time
+- [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
+- [3040](3040-twins.md) Twins: twin A is the team, and twin B is disposable
+- [0242](0242-backups.md) A backup is a store whose log is one snapshot
+- [0243](0243-one-format-number.md) One format number for all that is stored and sent
+
+**Operators and plans**
+
+- [0050](0050-sharing-by-contents.md) State is named by its contents, and every CREATE plans all views again
+- [0045](0045-top-n.md) A top-N keeps as little order as it can
+- [0044](0044-moving-bounds.md) A moving bound costs the rows that cross it
+- [2700](2700-a-kernel-of-self-contained-shards.md) A kernel of self-contained shards
+- [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
+- [2760](2760-teams.md) Teams are made by moves, from checkpoints
+- [3060](3060-a-costly-view-is-forked-off.md) A costly view is forked off
+- [0211](0211-a-view-in-error-heals.md) A view in error heals
+
+**Clients, sources and sinks**
+
+- [0081](0081-snapshots.md) A snapshot is a shared base and the change since
+- [0080](0080-pacing-a-crowd.md) A crowd's messages are paced by what they cost
+- [0232](0232-live-queries.md) Where a live query runs
+- [0271](0271-policies-apart-from-plans.md) A policy is applied where rows are read, and never enters the reader's plan
+- [2530](2530-a-transaction-is-one-batch.md) A transaction is one batch, and its DDL waits for the commit
+- [5021](5021-a-replay-proves-itself.md) A replay proves itself by a running hash
+- [0270](0270-following-postgresql.md) A transaction of PostgreSQL is one batch, and a copy mends whatever the stream can't say
+- [2840](2840-a-sinks-backlog-is-state.md) A sink's backlog is ordinary state, and only checkpointed epochs are sent
+- [5080](5080-a-fork-replays-what-a-sink-is-owed.md) A fork replays what a sink is owed
+
+**Checks and measurements**
+
+- [0012](0012-simulator.md) The simulator runs the shipped futures, and times them too
+- [0072](0072-fuzzing.md) Fuzzing against PostgreSQL, and against damage
+- [5120](5120-guards-before-the-engine-changes.md) Six guards, before the engine changes
+- [5391](5391-which-guesses-bind-on-300-cores.md) Which of the guesses bind on 300 cores
+- [5393](5393-narrow-teams-on-300-cores.md) Narrow teams on 300 cores
+
+## Early designs
+
 - [0001](0001-epochs.md) An epoch is decided before it is computed
 - [0002](0002-generations.md) One mechanism for moves and crashes
 - [0003](0003-recovery.md) Recovery steps back and replays; warm copies cost more than they save
@@ -122,7 +181,7 @@ Older pages use some names of Freshet's own for standard terms, such as *build* 
 - [0401](0401-earlier-runs-on-many-machines.md) Earlier runs on many machines
 - [0402](0402-what-the-audit-found.md) What the audit found, and what it missed
 
-## Bugs
+## Bugs and later designs
 
 Each of these pages is about one bug: how it showed, its cause, its fix, its test and what the fix cost. The names in them are those of [the cases](../audit/cases).
 
@@ -1126,6 +1185,7 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5240](5240-one-planner-places-the-work.md) One planner places the work
 - [5260](5260-catching-up-without-redoing-work.md) Catching up without redoing work
 - [5261](5261-successors-keep-copies.md) Successors keep copies, packed as far as they can unpack them in time
+- [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
 - [5263](5263-the-stores-requests.md) The store's requests
 - [5280](5280-a-replay-is-a-scan-and-cells-are-gone.md) A replay is a scan, and cells are gone
 - [5281](5281-appended-facts-are-indexed-in-segments.md) Appended facts are indexed in segments
@@ -1150,31 +1210,29 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5380](5380-testing-functions-versions-and-maps.md) Testing functions, versions and maps
 - [5385](5385-a-split-that-set-time-stops-has-saved-nothing.md) A split that `set-time` stops has saved nothing
 - [5390](5390-unpacking-goes-by-the-unpacked-size.md) Unpacking goes by the unpacked size
-- [5480](5480-no-step-as-large-as-the-state.md) No step as large as the state
-- [5240](5240-one-planner-places-the-work.md) One planner places the work
-- [5262](5262-relays-in-place-of-frequent-checkpoints.md) Relays in place of frequent checkpoints
-- [5520](5520-a-review-of-relays.md) A review of relays
-- [5481](5481-what-else-sat-on-one-vnode.md) What else sat on one vnode, or cost as much as its state
-- [5420](5420-cheaper-barriers-and-not-fewer.md) Cheaper barriers, and not fewer
 - [5391](5391-which-guesses-bind-on-300-cores.md) Which of the guesses bind on 300 cores
 - [5392](5392-two-faults-behind-one-flaky-case.md) Two faults behind one flaky case
+- [5393](5393-narrow-teams-on-300-cores.md) Narrow teams on 300 cores
 - [5400](5400-one-pool-of-threads-for-each-process.md) One pool of threads and one speed for each process
+- [5401](5401-a-swapping-worker-keeps-its-heartbeat.md) A swapping worker keeps its heartbeat
+- [5420](5420-cheaper-barriers-and-not-fewer.md) Cheaper barriers, and not fewer
+- [5440](5440-readers-stay-in-their-lanes.md) A kernel's readers stay in their lanes
+- [5441](5441-a-small-operator-runs-in-few-lanes.md) A small operator runs in few lanes
+- [5460](5460-leases-and-what-is-left-in-a-replay.md) Leases, and what is left in a replay
+- [5461](5461-many-sums-share-their-cells.md) Many sums by one key share their cells
+- [5462](5462-releases-are-trained.md) Releases are trained
+- [5480](5480-no-step-as-large-as-the-state.md) No step as large as the state
+- [5481](5481-what-else-sat-on-one-vnode.md) What else sat on one vnode, or cost as much as its state
 - [5482](5482-one-entry-for-each-counted-value.md) One entry for each counted value, measured and not kept
+- [5483](5483-a-vnode-returned-without-its-recent-changes.md) A vnode returned without its recent changes
+- [5500](5500-narrow-teams-and-few-moves.md) Narrow teams, and few moves
+- [5520](5520-a-review-of-relays.md) A review of relays
 - [5521](5521-recovery-with-relays.md) What a fault costs with relays
 - [5540](5540-maps-on-an-idle-machine.md) Maps on an idle machine
 - [5541](5541-history-on-the-workers.md) One-off queries of history run on the workers
 - [5542](5542-lists-recursion-and-percentiles.md) Watch lists, recursion and approximate percentiles
-- [5570](5570-a-test-of-lists-scans-and-recursion.md) An independent test of lists, scans, recursion and the spatial join
-- [5460](5460-leases-and-what-is-left-in-a-replay.md) Leases, and what is left in a replay
-- [5461](5461-many-sums-share-their-cells.md) Many sums by one key share their cells
-- [5500](5500-narrow-teams-and-few-moves.md) Narrow teams, and few moves
-- [5401](5401-a-swapping-worker-keeps-its-heartbeat.md) A swapping worker keeps its heartbeat
-- [5440](5440-readers-stay-in-their-lanes.md) A kernel's readers stay in their lanes
-- [5441](5441-a-small-operator-runs-in-few-lanes.md) A small operator runs in few lanes
-- [5483](5483-a-vnode-returned-without-its-recent-changes.md) A vnode returned without its recent changes
-- [5462](5462-releases-are-trained.md) Releases are trained
-- [5393](5393-narrow-teams-on-300-cores.md) Narrow teams on 300 cores
+- [5560](5560-relays-and-a-full-store.md) Relays and a full store
 - [5565](5565-review-of-the-pool-and-the-barriers.md) A review of the pool, the cheaper barriers, and reads of dead pools
+- [5570](5570-a-test-of-lists-scans-and-recursion.md) An independent test of lists, scans, recursion and the spatial join
 - [5575](5575-a-test-of-rankings-leases-and-tiles.md) An independent test of rankings, leases, tiles and moving values
 - [5585](5585-a-test-of-the-planner-preloads-and-resuming.md) A test of the planner, of preloads and of resuming
-- [5560](5560-relays-and-a-full-store.md) Relays and a full store
