@@ -1236,3 +1236,5 @@ Each of these pages is about one bug: how it showed, its cause, its fix, its tes
 - [5570](5570-a-test-of-lists-scans-and-recursion.md) An independent test of lists, scans, recursion and the spatial join
 - [5575](5575-a-test-of-rankings-leases-and-tiles.md) An independent test of rankings, leases, tiles and moving values
 - [5585](5585-a-test-of-the-planner-preloads-and-resuming.md) A test of the planner, of preloads and of resuming
+- [5580](5580-a-trained-release-on-idle-cores.md) A trained release on idle cores
+- [5581](5581-old-against-new-once-more.md) Old against new on 24 cores, once more
